@@ -12,14 +12,16 @@
 //!    That log holds whatever any other survivor holds of what was committed.
 //!
 //! Ordinary repair then gives each group its three copies again. [`Undecided`] sees to the transactions that no
-//! group can end by then.
+//! group can end by then, and [`Repair`] to those of which a revived group has lost its whole share.
 
 mod cursors;
 mod fate;
 mod recovery;
+mod repair;
 mod stranded;
 mod survey;
 
 pub use recovery::{Recovery, Step};
+pub use repair::{Gap, Repair};
 pub use stranded::Undecided;
 pub use survey::Obstacle;

@@ -10,7 +10,7 @@ use quillmark_proto::{
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An attempt may be a resend of a request that committed this much earlier.
-const RESENT_WITHIN_NANOS: u64 = 2 * DEADLINE_AHEAD_MICROS * 1_000;
+pub(crate) const RESENT_WITHIN_NANOS: u64 = 2 * DEADLINE_AHEAD_MICROS * 1_000;
 
 /// The intents of a cluster, as its leaders have listed them.
 pub struct Undecided {

@@ -135,7 +135,7 @@ impl Simulation {
         Log::of(self.replica(node, group)?)
     }
 
-    fn takes_calls(&self, node: NodeId) -> bool {
+    pub(crate) fn takes_calls(&self, node: NodeId) -> bool {
         self.running(node).is_some_and(|process| {
             process.view.is_some()
                 && process.paused_until <= self.event_queue.now()

@@ -197,7 +197,8 @@ impl Simulation {
             self.dismiss_consumers();
         }
         let disaster = if self.scenario.has_disaster { self.run_disaster() } else { Ok(()) };
-        if let Err(stranded) = disaster.and_then(|()| self.recover()) {
+        let recovered = disaster.and_then(|()| self.recover());
+        if let Err(stranded) = recovered {
             self.counts.note(match stranded {
                 Stranded::TwoDisks => "seeds: ended with two disks of a group at fault",
                 Stranded::BadCopy => "seeds: ended with entries in a bad copy alone",
@@ -216,6 +217,9 @@ impl Simulation {
         if let Some(trade) = &self.scenario.trade {
             self.oracle.check_legs(self.scenario.groups, &mut self.counts);
             self.oracle.check_audit(&trade.accounts, self.scenario.groups, &mut self.counts);
+        }
+        if self.scenario.has_disaster && recovered.is_ok() {
+            self.repair_books();
         }
         self.counts.merge(checked);
         self.counts.note("seeds");

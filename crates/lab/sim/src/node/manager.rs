@@ -111,6 +111,19 @@ impl Simulation {
         }
     }
 
+    /// Nobody awaits its reply.
+    pub(crate) fn submit_for_operator(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        step: &quillmark_ledger::Step,
+    ) {
+        if self.takes_calls(node) {
+            let request = (group, step.to_request("-".into()), Waiter::Local(Box::new(drop)));
+            self.wire(node, |io| quillmark_runtime::submit(io, [request]));
+        }
+    }
+
     pub(crate) fn receive_step(
         &mut self,
         from: NodeId,

@@ -17,7 +17,7 @@ mod restarts;
 mod revivals;
 
 pub(crate) use account::NAME as ACCOUNT;
-pub(crate) use books::{Books, KEYS, MONEY, Record};
+pub(crate) use books::{Audited, Books, KEYS, MONEY, Record};
 #[cfg(test)]
 pub(crate) use consensus::decode as membership_in;
 pub(crate) use heritage::Heritage;

@@ -3,6 +3,7 @@
 mod backups;
 mod now;
 pub(crate) mod past;
+mod repair;
 mod rules;
 mod trade;
 

@@ -3,11 +3,11 @@
 //! What has settled is final, so such a *late leg* gets a time of its own. Its transaction is decided and its other
 //! legs are made, so its money moves whatever has happened since. Its other writes are made if its conditions still hold.
 
-use super::DEADLINE;
+use super::{DEADLINE, Reconcile};
 use crate::{
     Trace, numbers,
     transactions::{
-        Answer, Attempt, Books, Commit, Encoded, Tally, Work,
+        Answer, Attempt, Books, Commit, Encoded, Step, Tally, Work,
         locks::Claim,
         prepare::objection,
         records::{Record, Slot},
@@ -16,10 +16,11 @@ use crate::{
 use bytes::Bytes;
 use quillmark_model::section::TRANSACTIONS;
 use quillmark_proto::{
-    Leg, Op, Refusal, Reply, Transact,
-    limits::{DEADLINE_AHEAD_MICROS, ID_BYTES},
+    Change, KeyChange, Leg, Op, Refusal, Reply, Transact,
+    limits::{DEADLINE_AHEAD_MICROS, ID_BYTES, LEGS, MEMO_BYTES, NAME_BYTES, OPERATIONS},
     op::Kind,
     reply::Outcome,
+    rules::is_servers_key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,34 @@ impl OwedLeg {
             encoded = rest;
         }
         Some(all)
+    }
+
+    /// The one that an operator asks for, as the `change` that it is to make. `None` unless that only adds, and keeps to the limits.
+    pub fn of_change(change: Change) -> Option<OwedLeg> {
+        let Change {
+            account, time, request_id, accounts, memo, keys, first_account, caller, ..
+        } = change;
+        let is_name = |name: &[u8]| (1..=NAME_BYTES).contains(&name.len());
+        let add = |it: KeyChange| {
+            let delta = it.delta.filter(|_| is_name(&it.key) && !is_servers_key(&it.key))?;
+            Some(Op::add(it.key, delta, None))
+        };
+        let ops: Vec<_> = keys.into_iter().map(add).collect::<Option<_>>()?;
+        let is_valid = is_name(&account)
+            && is_name(&first_account)
+            && account != first_account
+            && (1..=OPERATIONS).contains(&ops.len())
+            && (2..=LEGS).contains(&(accounts as usize))
+            && memo.len() <= MEMO_BYTES
+            && caller.len() <= MEMO_BYTES
+            && time > 0;
+        let (leg, id) = (Leg::new(account, ops).into(), request_id[..].try_into().ok()?);
+        is_valid.then_some(OwedLeg { leg, time, id, accounts, memo, first_account, caller })
+    }
+
+    /// The step that makes it on an operator's word, unless it has been made late already.
+    pub fn into_step(self) -> Step {
+        Step::Reconcile(Reconcile::Complete { leg: self.into(), looked_at: u64::MAX })
     }
 
     /// Those that a home's `decision` leaves to other groups.

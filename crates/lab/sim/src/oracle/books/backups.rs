@@ -13,10 +13,13 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{
-    Audit, Batch, Command, CutReader, Errand, Expiry, Head, Heading, Load, Sums, Thresholds,
+    Audit, Batch, Command, CutReader, Errand, Expiry, Head, Heading, Load, Remains, Sums,
+    Thresholds,
 };
 use quillmark_model::{GroupId, Membership};
-use quillmark_proto::{Cut, Op, Reply, Request, Statement, group_of, op::Kind, reply::Outcome};
+use quillmark_proto::{
+    Change, Cut, Op, Reply, Request, Statement, group_of, op::Kind, reply::Outcome,
+};
 use std::collections::BTreeMap;
 
 /// An account, a key and a value.
@@ -142,8 +145,24 @@ impl Backup {
 impl Oracle {
     /// Audits the committed logs, unless any has an intent left.
     pub(crate) fn check_audit(&mut self, accounts: &[Bytes], groups: u64, counts: &mut Counts) {
-        if self.maps.latest().is_none() || (0..groups).any(|group| self.has_unfinished(group)) {
+        let Some(Audited { after, incomplete, money }) = self.audit(accounts, groups) else {
             return;
+        };
+        assert!(
+            incomplete.is_empty() || self.books.is_void,
+            "an audit lists {incomplete:?}, though nothing was lost"
+        );
+        assert!(
+            money == 0 || !incomplete.is_empty() || after > 0,
+            "an audit finds nothing, though money sums to {money}"
+        );
+        counts.add("cuts: audits that found a lost leg", u64::from(!incomplete.is_empty()));
+    }
+
+    /// `None` if any of the committed logs has an intent left.
+    pub(crate) fn audit(&mut self, accounts: &[Bytes], groups: u64) -> Option<Audited> {
+        if self.maps.latest().is_none() || (0..groups).any(|group| self.has_unfinished(group)) {
+            return None;
         }
         let (mut audit, mut money, mut incomplete) =
             (Audit::new(0, u64::MAX, usize::MAX), 0, BTreeMap::new());
@@ -159,18 +178,30 @@ impl Oracle {
                 audit.add(account, value).expect("history is well formed");
             }
         }
-        let has_seen_all = audit.span().0 == 0;
+        let after = audit.span().0;
         audit.finish(&mut incomplete);
-        assert!(
-            incomplete.is_empty() || self.books.is_void,
-            "an audit lists {incomplete:?}, though nothing was lost"
-        );
-        assert!(
-            money == 0 || !incomplete.is_empty() || !has_seen_all,
-            "an audit finds nothing, though money sums to {money}"
-        );
-        counts.add("cuts: audits that found a lost leg", u64::from(!incomplete.is_empty()));
+        let changes_of = |(id, remains): ([u8; 16], Remains)| {
+            let read = |(account, time): (Box<[u8]>, u64)| {
+                let account = Bytes::from(account);
+                let changes =
+                    self.statement((group_of(&account, groups), &account), (time - 1, time));
+                changes
+                    .expect("the audit has read it")
+                    .into_iter()
+                    .filter(|it| it.request_id == id[..])
+            };
+            remains.changes.into_iter().flat_map(read).collect()
+        };
+        Some(Audited { after, incomplete: incomplete.into_iter().map(changes_of).collect(), money })
     }
+}
+
+/// What `quillmark audit` would find, and the sum of all money.
+pub(crate) struct Audited {
+    /// Transactions up to this time have expired.
+    pub(crate) after: u64,
+    pub(crate) incomplete: Vec<Vec<Change>>,
+    pub(crate) money: i64,
 }
 
 /// As an entry of its own, with hardly any time. It must be done.

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_ledger::{Answer, Payment, PrepareId, Step};
 use quillmark_model::{GroupId, ReplicaId};
-use quillmark_proto::{Request, Statement, group_of, op::Kind, reply::Outcome};
+use quillmark_proto::{Change, Request, Statement, group_of, op::Kind, reply::Outcome};
 use std::collections::BTreeMap;
 
 impl Oracle {
@@ -132,11 +132,20 @@ impl Oracle {
     /// The same for a statement's span.
     pub(super) fn changes_in(
         &self,
-        (group, account): (GroupId, &Bytes),
-        (mut after, through): (u64, u64),
+        account: (GroupId, &Bytes),
+        span: (u64, u64),
         id: &[u8],
     ) -> Option<usize> {
-        let mut count = 0;
+        Some(self.statement(account, span)?.iter().filter(|it| it.request_id == id).count())
+    }
+
+    /// All the changes in that span.
+    pub(super) fn statement(
+        &self,
+        (group, account): (GroupId, &Bytes),
+        (mut after, through): (u64, u64),
+    ) -> Option<Vec<Change>> {
+        let mut changes = Vec::new();
         loop {
             let span = Statement { after, through, limit: 100, ..<_>::default() };
             let (account, ops) = (account.clone(), vec![Kind::Statement(span).into()]);
@@ -144,10 +153,10 @@ impl Oracle {
             let reply = reference::read(group, &self.copies.references[&group].data, &request);
             let Some(Outcome::Done(done)) = reply.outcome else { return None };
             let page = done.results[0].statement.as_ref()?;
-            count += page.changes.iter().filter(|it| it.request_id == id).count();
+            changes.extend_from_slice(&page.changes);
             match page.changes.last() {
                 Some(last) if page.more => after = last.time,
-                _ => return Some(count),
+                _ => return Some(changes),
             }
         }
     }

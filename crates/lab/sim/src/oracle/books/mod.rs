@@ -13,7 +13,7 @@ mod replay;
 mod rules;
 mod statements;
 
-pub(crate) use backups::Record;
+pub(crate) use backups::{Audited, Record};
 
 use super::{Oracle, reference};
 use crate::Counts;
