@@ -4,6 +4,7 @@ mod compound;
 mod money;
 mod times;
 
+pub use money::are_balanced;
 pub use times::{check_span, check_time};
 
 use crate::{Op, Request, op::Kind};

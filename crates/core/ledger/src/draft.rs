@@ -205,6 +205,7 @@ impl Desk<'_> {
         } else if state_hash.is_some() && !entry.data.is_empty() {
             ledger.overlay.demand(ENTRY, None::<()>);
         }
+        let earlier_time = ledger.summary.time;
         let previous = state_hash.map_or(0, |it| it.hash);
         let mut link = xxh3_64_with_seed(&checksum.unwrap_or(0).to_le_bytes(), previous);
         let mut membership = &head.membership;
@@ -248,6 +249,7 @@ impl Desk<'_> {
         if entry.data.is_empty() && state_hash.is_none() && ledger.summary.adoptions == 0 {
             ledger.prune_after = Some(0);
         }
+        assert!(ledger.summary.time >= earlier_time, "a group's ledger time has gone back");
         ledger.summary.time = ledger.summary.time.max(heading.time);
         (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);

@@ -64,6 +64,11 @@ pub(super) fn check_currencies(legs: &[Leg]) -> Result<(), Invalid> {
     Ok(())
 }
 
+/// Whether a transaction's legs keep to that.
+pub fn are_balanced(legs: &[Leg]) -> bool {
+    check_currencies(legs).is_ok()
+}
+
 fn deltas(leg: &Leg) -> impl Iterator<Item = i128> {
     leg.ops.iter().filter_map(|op| match &op.kind {
         Some(Kind::Add(add)) if add.key == BALANCE => Some(add.delta.into()),

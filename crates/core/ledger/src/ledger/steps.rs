@@ -28,8 +28,10 @@ impl Ledger<'_> {
     pub(super) fn run_step(&mut self, step: &[u8], allowance: u32) -> Result<(), Oversized> {
         self.summary.time = self.next_time().max(1);
         (self.allowed_bytes, self.moved_bytes) = (allowance as usize + step.len(), 0);
-        let mut tally = self.summary.tally;
+        let (mut tally, version) = (self.summary.tally, self.summary.version);
         let result = transactions::run(step, &mut tally, self);
+        let is_done = matches!(result, Ok(Reply { outcome: Some(Outcome::Done(_)), .. }));
+        assert!(is_done || self.summary.version == version, "a step that failed has made a change");
         self.summary.tally = tally;
         result.map(|reply| reply::replace(&mut self.encoded, reply))
     }
@@ -158,6 +160,10 @@ impl Records for Ledger<'_> {
     fn demand<T>(&self, found: Option<T>) -> Option<T> {
         self.overlay.demand("a record of a transaction", found)
     }
+
+    fn insist(&self, holds: bool, what: &'static str) {
+        self.overlay.demand(what, holds.then_some(()));
+    }
 }
 
 impl Books for Ledger<'_> {
@@ -192,9 +198,13 @@ impl Books for Ledger<'_> {
                 other => other,
             });
             let account = Account::new(&leg.account);
-            if self.run_operations((account, decided_at(time)), ops, Some(usize::MAX))
-                == Ending::Changed
-            {
+            let ending = self.run_operations((account, decided_at(time)), ops, Some(usize::MAX));
+            // Its vote and its locks have made sure of that. An earlier release's entry keeps the effect that it had.
+            self.insist(
+                ending == Ending::Changed || !self.heading.is_third,
+                "the account of a decided leg",
+            );
+            if ending == Ending::Changed {
                 self.record(account, label, is_deferred);
                 label.outbox = &[];
             }

@@ -53,6 +53,9 @@ impl Attempt<'_, '_, '_> {
                 self.admit(AccountState::Closed, op)?;
             }
         }
+        // A decided release was checked at its vote, and has had the lock since.
+        let is_covered = hold.state == HoldState::Open && amount <= hold.left();
+        self.overlay.demand("a hold that is released", is_covered.then_some(()));
         let state = match amount {
             0 => HoldState::Voided,
             _ if keep_rest && amount < hold.left() => HoldState::Open,

@@ -37,6 +37,10 @@ pub(crate) trait Records {
 
     /// Passes on what is `found`. If that is nothing, the copy is marked as unreadable.
     fn demand<T>(&self, found: Option<T>) -> Option<T>;
+
+    /// Asserts an invariant that rests on what is stored. Damage can break that as well as a bug can, so it does
+    /// not end the process. It marks the copy as unreadable for `what`, and nothing comes of the entry there.
+    fn insist(&self, holds: bool, what: &'static str);
 }
 
 /// The same, to be changed by an entry.

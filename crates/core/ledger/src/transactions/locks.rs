@@ -164,6 +164,9 @@ impl<'a> Claim<'a> {
         let Some(mut lock) = books.demand(self.lock) else { return };
         lock.count(-1, rank, self.post);
         lock.credits = lock.credits.wrapping_sub(self.bytes);
+        let is_reserved = lock.debits != 0 || lock.credits != 0 || !lock.floors.is_empty();
+        let is_sound = lock.debits <= 0 && lock.credits >= 0 && (lock.holders > 0 || !is_reserved);
+        books.insist(is_sound && lock.mode == self.mode, "the escrow of a lock");
         self.slot.set(Some(&lock).filter(|it| it.holders > 0), books);
     }
 }

@@ -53,7 +53,7 @@ pub(super) fn prepare(
     if let Some(refusal) = refuse_if_full(tally) {
         return Ok(refusal);
     }
-    let claims = Claim::all(work, is_home, tally, books);
+    let (claims, version) = (Claim::all(work, is_home, tally, books), books.version());
     let moved = match objection(work, &claims, books) {
         Some(objection) if is_home => return remember_failure(work, objection, books),
         Some(objection) => return Ok(objection),
@@ -65,6 +65,7 @@ pub(super) fn prepare(
     }
     claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
     tally.insert(slot, &Record::new(vec![time], moved, prepare), books);
+    assert_eq!((books.version(), books.time()), (version, time), "a vote has made a change");
     Ok(Answer::Vote(time).at(time))
 }
 

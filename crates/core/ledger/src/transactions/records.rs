@@ -133,6 +133,10 @@ impl Tally {
 
     /// Stores a record in an empty slot.
     pub(super) fn insert(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
+        books.insist(
+            slot.old.is_none(),
+            "the record of an attempt that is voted on or decided twice",
+        );
         self.bytes = self.bytes.saturating_add(slot.set(Some(record), books) as u64);
         let (vote, work) = (record.own_vote(), &record.prepare.work);
         if record.undecided().is_none() {
@@ -153,6 +157,9 @@ impl Tally {
 
     /// Deletes the record that was found in a slot, and returns that slot.
     pub(super) fn remove(&mut self, slot: Slot, record: &Record, books: &mut impl Books) -> Slot {
+        assert!(slot.old.is_some(), "an intent or a decision has ended twice");
+        let count = if record.undecided().is_some() { self.intents } else { self.decisions };
+        books.insist(count > 0, "the count of intents and decisions");
         self.bytes = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
         slot.set(None::<&Record>, books);
         if let Some(vote) = record.undecided() {

@@ -76,6 +76,13 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// Whether a deposit `through` some time may bring these `credits`. A revival may have lost renewals.
+    fn covers(&self, credits: &[Credit<'_>], through: u64) -> bool {
+        let last = if self.is_inherited { through } else { through.min(self.expiry) };
+        let sum: i128 = credits.iter().map(|it| i128::from(it.amount)).sum();
+        sum <= CREDIT_LIMIT.into() && credits.iter().all(|it| it.time <= last)
+    }
+
     /// Whether a collection would find nothing in a group that has ever stored this `head`, now or later. Its
     /// later entries come after the expiry, and its earlier changes are deposited. The prepare must be sealed.
     pub fn is_owed_nothing_by(&self, head: &Head) -> bool {
@@ -220,6 +227,7 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
     books.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
     let mut credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
     credits.retain(|it| it.time > terms.through);
+    books.insist(terms.covers(&credits, deposit.through), "a deposit, or its standing prepare");
     if terms.is_sealed || credits.iter().any(|it| it.is_unconfirmed) {
         // After a revival, a trace may have taken the payment for the commit of an earlier attempt, and made that leg.
         books.drop_those_made(&prepare.payee.account, &mut credits);

@@ -13,7 +13,7 @@ use crate::{
 use prost::Message;
 use quillmark_ledger::{Attempt, Step, Work};
 use quillmark_model::GroupId;
-use quillmark_proto::{Op, Refusal, Request, op::Kind, refusal::Reason};
+use quillmark_proto::{Op, Refusal, Request, limits::are_balanced, op::Kind, refusal::Reason};
 
 /// When a transaction's home is asked last. That spares it one entry in two, and costs the client a second round.
 /// It pays on a busy node, if the other legs share their entries with many.
@@ -71,6 +71,13 @@ impl<T> Desk<T> {
         let (owner, mut standing) = (turn.new_owner(), Standing::Waiting);
         let task = match request.ops.pop().and_then(|op| op.kind) {
             Some(Kind::Transact(transact)) if writes => {
+                assert!(are_balanced(&transact.legs), "a currency does not sum to zero");
+                let shared_out: u32 = parts.iter().map(|it| u32::from(it.mask())).sum();
+                assert_eq!(
+                    shared_out + 1,
+                    1 << transact.legs.len(),
+                    "each leg must go to one group"
+                );
                 let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
                 let work = Work {
                     attempt,

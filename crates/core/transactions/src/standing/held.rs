@@ -129,6 +129,7 @@ impl Held {
 
     pub(super) fn begin_payment(&mut self, born: u64, amount: i64) {
         (self.spent, self.uses) = (self.spent + amount, self.uses.saturating_add(1));
+        assert!(self.spent <= CREDIT_LIMIT, "a standing prepare's credits exceed its escrow");
         self.under_way.push_back((born, false));
     }
 

@@ -204,6 +204,10 @@ impl<T> State<T> {
     /// The same for one that has committed at this `time`, or never will.
     pub(super) fn end_at(&mut self, paying: &Paying<T>, time: Option<u64>) -> bool {
         let (Work { attempt, accounts, transact, .. }, mut is_due) = (&paying.payment.work, false);
+        assert!(
+            time <= Some(paying.payment.expiry),
+            "a payment has outlasted its standing prepare"
+        );
         for (id, leg) in paying.credits() {
             // A recovery may have ended it, and has then seen to this credit.
             let Some(held) = self.prepares.get_mut(&id) else { continue };

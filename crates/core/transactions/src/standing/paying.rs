@@ -2,7 +2,11 @@
 
 use quillmark_ledger::{Answer, Attempt, Payee, Payment, PrepareId, Step, Work};
 use quillmark_model::GroupId;
-use quillmark_proto::{Leg, Op, Reply, Request, Transact, group_of, limits::ID_BYTES, op::Kind};
+use quillmark_proto::{
+    Leg, Op, Reply, Request, Transact, group_of,
+    limits::{ID_BYTES, are_balanced},
+    op::Kind,
+};
 
 /// A client's request, which has had no effect.
 #[allow(missing_docs)]
@@ -71,6 +75,7 @@ impl<T> Unbegun<T> {
         let id = request.request_id[..].try_into().expect("it has legs");
         let (attempt, deadline) =
             (Attempt { id, ..Attempt::default() }, request.deadline_unix_micros);
+        assert!(are_balanced(&transact.legs), "a currency does not sum to zero");
         let accounts = transact.legs.iter().filter(|leg| leg.writes()).count() as u32;
         let own = !foreign.all & u16::MAX >> (u16::BITS as usize - transact.legs.len());
         let work = Work { attempt, deadline, transact: transact.into(), own, accounts };

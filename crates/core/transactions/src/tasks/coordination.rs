@@ -304,7 +304,9 @@ impl<T> Coordination<T> {
                 return;
             };
             if it.awaited.is_none() && std::mem::take(&mut it.must_be_told) {
-                let counted = votes.as_ref().and_then(|votes| Counted::among(votes, place));
+                let counted = votes.as_ref().map(|votes| {
+                    Counted::among(votes, place).expect("a commit has the vote of every group")
+                });
                 let step = Step::Resolve(self.attempt, counted);
                 self.ask(place, &step, Awaited::Resolution, owner, turn);
             }
