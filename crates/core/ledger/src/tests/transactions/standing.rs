@@ -1,8 +1,8 @@
 use super::{attempt, last_result, prepare};
 use crate::{
     Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Ledger, OwedLeg,
-    Payee, PayerGroups, Payment, PrepareId, Reconcile, STANDING_TERM_NANOS, StandingPrepare, Step,
-    Terms, Traced, Work, preview, tests::Group,
+    Payee, PayerGroups, Payment, Prepare, PrepareId, Reconcile, Role, STANDING_TERM_NANOS,
+    StandingPrepare, Step, Terms, Traced, Work, preview, tests::Group,
 };
 use quillmark_model::{CopyId, IncarnationId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact};
@@ -302,6 +302,21 @@ fn a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_leg
     let [only] = &listed[..] else { panic!("{listed:?}") };
     assert_eq!(only.request_id[..], attempt(1).id);
     assert_eq!(only.transact.as_ref(), steps[0].work().map(|it| &*it.transact));
+}
+
+/// Bug 900.
+#[test]
+fn it_names_the_transactions_of_a_home_that_was_asked_last_too() {
+    let (work, group) = (payment(1, 0).work().unwrap().clone(), Group::default());
+    let role = Role::Home { others: vec!["far".into()] };
+    let step = Step::Conclude(Prepare { work: work.clone(), role }, Vec::new(), vec![1]);
+    let batch = Batch::new(0, vec![step.to_request("-".into())]);
+    let entry = Command::Writes(batch).to_entry(1, group.heading);
+    let listed = preview((0, &group.head(), &|_, _, _| {}), &[entry], |_| {});
+    assert_eq!(
+        Vec::from_iter(listed.iter().map(|it| it.transact.as_ref())),
+        [Some(&*work.transact)]
+    );
 }
 
 #[test]
