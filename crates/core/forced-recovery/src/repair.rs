@@ -114,7 +114,9 @@ fn adds_in(changes: &[Change]) -> impl Iterator<Item = (&Change, &[u8], i128)> {
 
 /// What each key of each account lacks, and the change that calls for that: the account's own latest, if it has one.
 #[derive(Default)]
-struct Owed<'a>(BTreeMap<&'a [u8], (&'a Change, BTreeMap<&'a [u8], i128>)>);
+struct Owed<'a>(BTreeMap<&'a [u8], (&'a Change, Deltas<'a>)>);
+
+type Deltas<'a> = BTreeMap<&'a [u8], i128>;
 
 impl<'a> Owed<'a> {
     fn add(&mut self, (account, key): (&'a [u8], &'a [u8]), delta: i128, change: &'a Change) {

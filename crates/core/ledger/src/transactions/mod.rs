@@ -59,7 +59,9 @@ pub(crate) fn run(
             let unconfirmed = standing::reconciliation::span(tally, books);
             books.collect(&collection.marking(unconfirmed))
         }
-        Some(Step::Reconcile(step)) => return Ok(standing::reconciliation::run(step, tally, books)),
+        Some(Step::Reconcile(step)) => {
+            return Ok(standing::reconciliation::run(step, tally, books));
+        }
         Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
         Some(Step::Prepare(prepare, forgotten)) => {
             decide::forget(&forgotten, tally, books);
