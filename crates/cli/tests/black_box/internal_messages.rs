@@ -1,8 +1,10 @@
 //! Without TLS anyone can send what nodes send, so no such message is taken on trust.
 
-use crate::harness::{Cluster, account_in};
-use crate::transactions::post;
-use quillmark_ledger::{Adoption, Errand, Expiry, Sums, Thresholds};
+use crate::{
+    harness::{Cluster, account_in},
+    transactions::post,
+};
+use quillmark_ledger::{Adoption, ContentChecksum, Expiry, HistoryRpc, Thresholds};
 use quillmark_model::ReplicaId;
 use quillmark_proto::{
     FeedMessage, MendRequest, Statement, copy_report::Finding, mend_request::Step,
@@ -16,8 +18,8 @@ async fn no_caller_can_order_a_group_to_expire_its_history() {
     let alice = account_in(group, "alice");
     cluster.client.transact([post(&alice, -1, None), post("shop", 1, None)], "").await.unwrap();
     cluster.await_leader(1, group).await;
-    let errand = Errand::Expire(Expiry::through(Thresholds { all: u64::MAX, plain: 0 }));
-    let question = quillmark_feed::Question::Errand { group, errand, heard: 0 };
+    let history_rpc = HistoryRpc::Expire(Expiry::through(Thresholds { all: u64::MAX, plain: 0 }));
+    let question = quillmark_feed::Question::HistoryRpc { group, history_rpc, heard: 0 };
     let message = FeedMessage {
         encoded: postcard::to_stdvec(&question).unwrap().into(),
         ..FeedMessage::default()
@@ -34,7 +36,7 @@ async fn no_caller_can_give_sound_copies_other_sums() {
     let group = cluster.group_led_by(1);
     cluster.client.put(account_in(group, "alice"), "key", "1").await.unwrap();
     cluster.await_leader(1, group).await;
-    let mut surplus = Sums::default();
+    let mut surplus = ContentChecksum::default();
     surplus.add(&[quillmark_model::section::ENTRIES], b"stranger");
     for trusted in [None, Some(ReplicaId(cluster.copy(2, group).await.replica))] {
         let adoption =

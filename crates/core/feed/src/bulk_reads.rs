@@ -5,7 +5,7 @@
 //! their hash.
 
 use crate::{Answer, Question};
-use quillmark_ledger::{Excerpt, Stretch};
+use quillmark_ledger::{Excerpt, TimeRange};
 use quillmark_model::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,7 +36,7 @@ struct RequestBatch {
 
 struct Part {
     group: GroupId,
-    stretch: Stretch,
+    time_range: TimeRange,
     /// By the pages so far.
     quiet_through: u64,
 }
@@ -57,17 +57,18 @@ impl BulkReads {
         self.groups.contains(&group)
     }
 
-    pub(crate) fn begin(&mut self, pair: Pair, group: GroupId, stretch: Stretch) {
+    pub(crate) fn begin(&mut self, pair: Pair, group: GroupId, time_range: TimeRange) {
         self.groups.insert(group);
-        self.queue(pair, Part { group, stretch, quiet_through: u64::MAX });
+        self.queue(pair, Part { group, time_range, quiet_through: u64::MAX });
     }
 
     /// The next batch's number, and the question for each of its nodes.
     pub(crate) fn next_questions(&mut self) -> Option<(u64, [(NodeId, Question); 2])> {
         let batch = self.waiting.pop_front_if(|_| self.asked.len() < AT_ONCE)?;
         let questions = batch.pair.map(|node| {
-            let stretches = batch.parts.iter().map(|it| (it.group, it.stretch.clone())).collect();
-            (node, Question::Read { stretches, wants_digest: node == batch.pair[1] })
+            let time_ranges =
+                batch.parts.iter().map(|it| (it.group, it.time_range.clone())).collect();
+            (node, Question::Read { time_ranges, wants_digest: node == batch.pair[1] })
         });
         self.last_number += 1;
         self.asked.insert(self.last_number, batch);
@@ -99,11 +100,11 @@ impl BulkReads {
                 self.queue(pair, part);
                 continue;
             };
-            let Part { group, stretch, quiet_through } = part;
+            let Part { group, time_range, quiet_through } = part;
             let page = sent.zip(digest).and_then(|both| agreed(both, quiet_through));
             if let Some(Excerpt { rest: Some(ref from), through, quiet_through, .. }) = page {
-                let stretch = Stretch { through, from: from.clone(), ..stretch };
-                self.queue(pair, Part { group, stretch, quiet_through });
+                let time_range = TimeRange { through, from: from.clone(), ..time_range };
+                self.queue(pair, Part { group, time_range, quiet_through });
             } else {
                 self.groups.remove(&group);
             }
@@ -137,13 +138,13 @@ impl BulkReads {
 
 /// Answers a [`Question::Read`]. Also returns the size of the changes that it has read.
 pub fn read_in_bulk(
-    stretches: &[(GroupId, Stretch)],
+    time_ranges: &[(GroupId, TimeRange)],
     wants_digest: bool,
-    read: impl Fn(GroupId, &Stretch) -> Option<Excerpt>,
+    read: impl Fn(GroupId, &TimeRange) -> Option<Excerpt>,
 ) -> (Vec<Option<Excerpt>>, usize) {
     let (mut excerpts, mut bytes) = (Vec::new(), 0);
-    for (group, stretch) in stretches {
-        let excerpt = read(*group, stretch).inspect(|it| bytes += it.changes.len());
+    for (group, time_range) in time_ranges {
+        let excerpt = read(*group, time_range).inspect(|it| bytes += it.changes.len());
         excerpts.push(excerpt.map(|it| match wants_digest {
             true => Excerpt { changes: hash_of(&it).to_vec().into(), ..it },
             false => it,
@@ -176,8 +177,8 @@ mod tests {
     #[test]
     fn changes_are_taken_only_as_far_as_a_second_copy_bears_them_out() {
         let mut bulk = BulkReads::default();
-        let stretch = Stretch { after: 0, through: 5, hashes: 0..=1, from: <_>::default() };
-        (0..4).for_each(|group| bulk.begin([1, 2], group, stretch.clone()));
+        let time_range = TimeRange { after: 0, through: 5, hashes: 0..=1, from: <_>::default() };
+        (0..4).for_each(|group| bulk.begin([1, 2], group, time_range.clone()));
         let usual = Excerpt {
             changes: "a".into(),
             through: 5,
@@ -188,9 +189,9 @@ mod tests {
         let lagging = Excerpt { quiet_through: 7, ..usual.clone() };
         let (number, questions) = bulk.next_questions().unwrap();
         let [early, pages] = questions.map(|(node, question)| {
-            let Question::Read { stretches, wants_digest } = question else { unreachable!() };
+            let Question::Read { time_ranges, wants_digest } = question else { unreachable!() };
             let (excerpts, _) =
-                read_in_bulk(&stretches, wants_digest, |group, _| match (node, group) {
+                read_in_bulk(&time_ranges, wants_digest, |group, _| match (node, group) {
                     (1, _) => Some(usual.clone()),
                     (_, 0) => Some(lagging.clone()),
                     (_, 1) => Some(Excerpt { changes: "b".into(), ..usual.clone() }),

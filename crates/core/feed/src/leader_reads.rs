@@ -1,7 +1,7 @@
 //! The groups whose history a stream is reading, each from whichever node leads it, since that cannot be done in bulk.
 
 use crate::Answer;
-use quillmark_ledger::{Errand, Excerpt, Place, Stretch};
+use quillmark_ledger::{Excerpt, HistoryRpc, Place, TimeRange};
 use quillmark_model::{GroupId, Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +16,7 @@ pub(crate) struct LeaderReads(BTreeMap<GroupId, LeaderRead>);
 struct LeaderRead {
     /// Whether the group must first commit an entry.
     needs_entry: bool,
-    stretch: Stretch,
+    time_range: TimeRange,
     /// By the pages so far.
     quiet_through: u64,
     /// Whom to ask, or 0 for any replica.
@@ -37,20 +37,20 @@ impl LeaderReads {
 
     /// Whether any has given a page, and has more.
     pub(crate) fn are_under_way(&self) -> bool {
-        self.0.values().any(|it| it.stretch.from != Place::default())
+        self.0.values().any(|it| it.time_range.from != Place::default())
     }
 
     /// It does nothing if the group is being read already.
     pub(crate) fn begin(
         &mut self,
         (group, node): (GroupId, NodeId),
-        stretch: Stretch,
+        time_range: TimeRange,
         needs_entry: bool,
     ) {
         let due = Some(Moment(0));
         self.0.entry(group).or_insert(LeaderRead {
             needs_entry,
-            stretch,
+            time_range,
             quiet_through: u64::MAX,
             node,
             failures: 0,
@@ -63,13 +63,19 @@ impl LeaderReads {
     }
 
     /// With the node to ask, if that is known.
-    pub(crate) fn next_errand(&mut self, now: Moment) -> Option<(GroupId, NodeId, Errand)> {
+    pub(crate) fn next_history_rpc(
+        &mut self,
+        now: Moment,
+    ) -> Option<(GroupId, NodeId, HistoryRpc)> {
         let (&group, reading) =
             self.0.iter_mut().find(|it| it.1.due.is_some_and(|at| at <= now))?;
         reading.due = None;
-        let errand =
-            if reading.needs_entry { Errand::Pass } else { Errand::Read(reading.stretch.clone()) };
-        Some((group, reading.node, errand))
+        let history_rpc = if reading.needs_entry {
+            HistoryRpc::Pass
+        } else {
+            HistoryRpc::Read(reading.time_range.clone())
+        };
+        Some((group, reading.node, history_rpc))
     }
 
     /// Returns the page in an answer, if any. Its `quiet_through` then covers the earlier pages too.
@@ -95,7 +101,7 @@ impl LeaderReads {
         };
         excerpt.quiet_through = excerpt.quiet_through.min(reading.quiet_through);
         if let Some(from) = excerpt.rest.clone() {
-            (reading.stretch.through, reading.stretch.from) = (excerpt.through, from);
+            (reading.time_range.through, reading.time_range.from) = (excerpt.through, from);
             (reading.quiet_through, reading.failures) = (excerpt.quiet_through, 0);
             (reading.node, reading.due) = (node, Some(now));
         } else {
@@ -106,6 +112,6 @@ impl LeaderReads {
 
     /// It must have no call in flight. Returns the time after which it was reading.
     pub(crate) fn end(&mut self, group: GroupId) -> Option<u64> {
-        self.0.remove(&group).map(|it| it.stretch.after)
+        self.0.remove(&group).map(|it| it.time_range.after)
     }
 }

@@ -1,7 +1,7 @@
 //! What a stream asks of nodes, and what they answer.
 
 use bytes::Bytes;
-use quillmark_ledger::{Errand, Excerpt, News, Stretch};
+use quillmark_ledger::{Excerpt, HistoryRpc, RecentChanges, TimeRange};
 use quillmark_model::{GroupId, IncarnationId, NodeId, ReplicaId};
 use quillmark_proto::{Reply, refusal::Reason, reply::Outcome};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -14,12 +14,13 @@ use xxhash_rust::xxh3::xxh3_64;
 pub enum Question {
     Poll(Poll),
     /// For the group's leader, whose ledger time first rises to `heard`.
-    Errand {
+    HistoryRpc {
         group: GroupId,
-        errand: Errand,
+        history_rpc: HistoryRpc,
         heard: u64,
     },
-    /// Asks for a report on just these groups, which ascend, without news. It is for a [cut](crate::is_closed).
+    /// Asks for a report on just these groups, which ascend, without recent changes. It is for a
+    /// [cut](crate::is_closed).
     Close {
         groups: Vec<GroupId>,
         heard: u64,
@@ -27,7 +28,7 @@ pub enum Question {
     /// Asks for what the node's own copies have stored. With `wants_digest`, it gives a hash in
     /// place of each copy's changes.
     Read {
-        stretches: Vec<(GroupId, Stretch)>,
+        time_ranges: Vec<(GroupId, TimeRange)>,
         wants_digest: bool,
     },
 }
@@ -37,20 +38,20 @@ pub enum Question {
 pub enum Answer {
     /// To a poll.
     Report(Report),
-    /// The encoded result of an errand.
+    /// The encoded result of a history RPC.
     Done(Bytes),
     /// Some of the changes that were asked for have expired.
     TooOld,
     /// It is to be asked again, and of this node unless that is 0.
     Again(NodeId),
-    /// To the first stretches of a read. `None` for one that its copy cannot give.
+    /// To the first time ranges of a read. `None` for one that its copy cannot give.
     Excerpts(Vec<Option<Excerpt>>),
 }
 
 /// Asks a node what has happened to some groups.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Poll {
-    /// Those whose news is wanted.
+    /// Those whose recent changes are wanted.
     pub groups: Range<GroupId>,
     /// The first whose role is.
     pub from: GroupId,
@@ -60,8 +61,8 @@ pub struct Poll {
     pub incarnation: Option<IncarnationId>,
     /// The asker has the roles of this generation, or of none if it is 0.
     pub generation: u64,
-    /// It has had the news up to this number.
-    pub news: u64,
+    /// It has had the recent changes up to this number.
+    pub recent: u64,
 }
 
 /// One page of a node's answer.
@@ -80,11 +81,11 @@ pub struct Report {
     /// Where those go on, unless that was all.
     pub rest: Option<GroupId>,
     /// The oldest first. Any may be missing.
-    pub news: Vec<(GroupId, News)>,
+    pub recent: Vec<(GroupId, RecentChanges)>,
     /// The number up to which that goes.
-    pub news_through: u64,
+    pub recent_through: u64,
     /// Whether there is more at once.
-    pub has_more_news: bool,
+    pub has_more_recent: bool,
 }
 
 /// What a node's replica is to its group. The default stands for none.
@@ -137,14 +138,14 @@ impl Question {
         match *self {
             Question::Poll(Poll { heard, .. })
             | Question::Close { heard, .. }
-            | Question::Errand { heard, .. } => heard,
+            | Question::HistoryRpc { heard, .. } => heard,
             Question::Read { .. } => 0,
         }
     }
 }
 
 impl Answer {
-    /// The result of an errand, if it is done.
+    /// The result of a history RPC, if it is done.
     pub fn result<T: DeserializeOwned>(&self) -> Option<T> {
         let Answer::Done(bytes) = self else { return None };
         postcard::from_bytes(bytes).ok()

@@ -1,7 +1,7 @@
 //! What a node keeps for polls. It keeps nothing for any one stream, and nothing at all before the first poll.
 
 use crate::{Poll, Report, generations::Generations};
-use quillmark_ledger::News;
+use quillmark_ledger::RecentChanges;
 use quillmark_model::{GroupId, Moment, TIMESTAMP_BOUND_LEAD};
 use std::{
     collections::VecDeque,
@@ -18,10 +18,11 @@ use std::{
 
 /// The timestamp bound is raised once half of its lead is left.
 const TIMESTAMP_BOUND_NANOS: u64 = TIMESTAMP_BOUND_LEAD.as_nanos() as u64;
-/// News is gathered for so long after a poll.
+/// Recent changes are gathered for so long after a poll.
 const INTEREST: Duration = Duration::from_secs(30);
 const PAGE_GROUPS: usize = 8 << 10;
-/// A report takes no further news once it has this much. News that is larger is left to be read.
+/// A report takes no further recent changes once it has this much. Those that are larger are left
+/// to be read.
 const PAGE_BYTES: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 80;
 
@@ -30,8 +31,8 @@ const OVERHEAD_BYTES: usize = 80;
 pub struct PollState {
     /// A bit for each group whose role may have changed since the last poll.
     touched: OnceLock<Box<[AtomicU64]>>,
-    wants_news: AtomicBool,
-    inbox: Sender<(GroupId, News)>,
+    wants_recent_changes: AtomicBool,
+    inbox: Sender<(GroupId, RecentChanges)>,
     inbox_bytes: AtomicUsize,
     /// No later incarnation on this disk begins below this ledger time.
     timestamp_bound: AtomicU64,
@@ -41,35 +42,49 @@ pub struct PollState {
 /// What only polls touch.
 #[derive(Debug)]
 struct Sorted {
-    inbox: Receiver<(GroupId, News)>,
+    inbox: Receiver<(GroupId, RecentChanges)>,
     polled_at: Moment,
     /// The highest that has been given to the log.
     timestamp_bound: u64,
     generation: u64,
     generations: Generations,
-    news: VecDeque<(GroupId, News)>,
-    news_bytes: usize,
+    recent: VecDeque<(GroupId, RecentChanges)>,
+    recent_bytes: usize,
     /// How much came before that.
-    news_dropped: u64,
+    recent_dropped: u64,
 }
 
 impl Default for PollState {
     fn default() -> PollState {
         let (sender, inbox) = channel();
-        let (polled_at, timestamp_bound, generation, generations, news, news_bytes, news_dropped) =
-            Default::default();
+        let (
+            polled_at,
+            timestamp_bound,
+            generation,
+            generations,
+            recent,
+            recent_bytes,
+            recent_dropped,
+        ) = Default::default();
         let sorted = Mutex::new(Sorted {
             inbox,
             polled_at,
             timestamp_bound,
             generation,
             generations,
-            news,
-            news_bytes,
-            news_dropped,
+            recent,
+            recent_bytes,
+            recent_dropped,
         });
-        let (touched, wants_news, inbox_bytes, timestamp_bound) = Default::default();
-        PollState { touched, wants_news, inbox: sender, inbox_bytes, timestamp_bound, sorted }
+        let (touched, wants_recent_changes, inbox_bytes, timestamp_bound) = Default::default();
+        PollState {
+            touched,
+            wants_recent_changes,
+            inbox: sender,
+            inbox_bytes,
+            timestamp_bound,
+            sorted,
+        }
     }
 }
 
@@ -86,17 +101,18 @@ impl PollState {
         }
     }
 
-    /// Whether leaders should gather news.
+    /// Whether leaders should gather recent changes.
     #[inline]
-    pub fn wants_news(&self) -> bool {
-        self.wants_news.load(Relaxed)
+    pub fn wants_recent_changes(&self) -> bool {
+        self.wants_recent_changes.load(Relaxed)
     }
 
-    /// Takes the news of a draft that is agreed on, unless `max_bytes` wait for a poll already.
-    pub fn publish(&self, group: GroupId, news: News, max_bytes: usize) {
-        if news.changes.len() <= PAGE_BYTES && self.inbox_bytes.load(Relaxed) < max_bytes {
-            self.inbox_bytes.fetch_add(bytes_of(&news), Relaxed);
-            _ = self.inbox.send((group, news));
+    /// Takes the recent changes of a draft that is agreed on, unless `max_bytes` wait for a poll
+    /// already.
+    pub fn publish(&self, group: GroupId, recent: RecentChanges, max_bytes: usize) {
+        if recent.changes.len() <= PAGE_BYTES && self.inbox_bytes.load(Relaxed) < max_bytes {
+            self.inbox_bytes.fetch_add(bytes_of(&recent), Relaxed);
+            _ = self.inbox.send((group, recent));
         }
     }
 
@@ -125,7 +141,7 @@ impl PollState {
         for (word, bits) in (0..).zip(touched).filter(|it| it.1.load(SeqCst) != 0) {
             sorted.generations.note(word, bits.swap(0, SeqCst), sorted.generation);
         }
-        self.wants_news.store(true, Relaxed);
+        self.wants_recent_changes.store(true, Relaxed);
     }
 
     /// The groups whose roles are due in `report`. `is_held` says
@@ -151,47 +167,50 @@ impl PollState {
         page
     }
 
-    /// Must follow the roles, so that it has the news of all that they show. It keeps `max_bytes`
-    /// of news.
-    pub fn add_news(&self, poll: &Poll, max_bytes: usize, report: &mut Report) {
+    /// Must follow the roles, so that it has the recent changes of all that they show. It keeps
+    /// `max_bytes` of recent changes.
+    pub fn add_recent_changes(&self, poll: &Poll, max_bytes: usize, report: &mut Report) {
         let sorted = &mut *self.sorted();
-        self.keep_news(sorted, max_bytes);
-        let had = if poll.incarnation == Some(report.incarnation) { poll.news } else { 0 };
-        report.news_through = had.max(sorted.news_dropped);
+        self.keep_recent_changes(sorted, max_bytes);
+        let had = if poll.incarnation == Some(report.incarnation) { poll.recent } else { 0 };
+        report.recent_through = had.max(sorted.recent_dropped);
         let mut bytes = 0;
-        for (group, news) in
-            sorted.news.iter().skip((report.news_through - sorted.news_dropped) as usize)
+        for (group, recent) in
+            sorted.recent.iter().skip((report.recent_through - sorted.recent_dropped) as usize)
         {
-            report.has_more_news = bytes >= PAGE_BYTES;
-            if report.has_more_news {
+            report.has_more_recent = bytes >= PAGE_BYTES;
+            if report.has_more_recent {
                 break;
             } else if poll.groups.contains(group) {
-                bytes += bytes_of(news);
-                report.news.push((*group, news.clone()));
+                bytes += bytes_of(recent);
+                report.recent.push((*group, recent.clone()));
             }
-            report.news_through += 1;
+            report.recent_through += 1;
         }
     }
 
-    /// Stops gathering news, and frees it, if nobody has polled for a while. Call it now and then.
+    /// Stops gathering recent changes, and frees them, if nobody has polled for a while. Call it
+    /// now and then.
     pub fn rest(&self, now: Moment) {
         let sorted = &mut *self.sorted();
         if now - sorted.polled_at > INTEREST {
-            self.wants_news.store(false, Relaxed);
-            self.keep_news(sorted, 0);
-            sorted.news.shrink_to_fit();
+            self.wants_recent_changes.store(false, Relaxed);
+            self.keep_recent_changes(sorted, 0);
+            sorted.recent.shrink_to_fit();
         }
     }
 
-    fn keep_news(&self, sorted: &mut Sorted, max_bytes: usize) {
-        for (group, news) in sorted.inbox.try_iter() {
-            self.inbox_bytes.fetch_sub(bytes_of(&news), Relaxed);
-            sorted.news_bytes += bytes_of(&news);
-            sorted.news.push_back((group, news));
+    fn keep_recent_changes(&self, sorted: &mut Sorted, max_bytes: usize) {
+        for (group, recent) in sorted.inbox.try_iter() {
+            self.inbox_bytes.fetch_sub(bytes_of(&recent), Relaxed);
+            sorted.recent_bytes += bytes_of(&recent);
+            sorted.recent.push_back((group, recent));
         }
-        while let Some((_, news)) = sorted.news.pop_front_if(|_| sorted.news_bytes > max_bytes) {
-            sorted.news_bytes -= bytes_of(&news);
-            sorted.news_dropped += 1;
+        while let Some((_, recent)) =
+            sorted.recent.pop_front_if(|_| sorted.recent_bytes > max_bytes)
+        {
+            sorted.recent_bytes -= bytes_of(&recent);
+            sorted.recent_dropped += 1;
         }
     }
 
@@ -201,6 +220,6 @@ impl PollState {
 }
 
 /// Roughly the memory that it takes.
-pub(crate) fn bytes_of(news: &News) -> usize {
-    news.changes.len() + OVERHEAD_BYTES
+pub(crate) fn bytes_of(recent: &RecentChanges) -> usize {
+    recent.changes.len() + OVERHEAD_BYTES
 }

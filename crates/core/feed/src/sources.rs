@@ -14,7 +14,7 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(500);
 /// Bounds the memory of the reports that are on their way.
 const IN_FLIGHT: usize = 32;
-/// A node whose news is always ahead is waited for through no more polls than this.
+/// A node whose recent changes are always ahead is waited for through no more polls than this.
 const MAX_HASTY_POLLS: u32 = 64;
 /// A node that fails a read is passed over for so many times as long as it kept the stream waiting.
 const PASSED_OVER: u32 = 20;
@@ -34,8 +34,8 @@ struct Source {
     whole: ClosedTimestamp,
     /// That of the first page of a report that goes on, and where it does.
     begun: Option<(ClosedTimestamp, GroupId)>,
-    news: u64,
-    /// How many reports in a row have had more news.
+    recent: u64,
+    /// How many reports in a row have had more recent changes.
     hasty_polls: u32,
     has_failed: bool,
     /// It may answer polls, which need only its memory, while its disk hangs.
@@ -81,8 +81,8 @@ impl Sources {
         2 * self.nodes.values().filter(|it| it.has_failed).count() > self.nodes.len()
     }
 
-    /// Whether the news that `node` has is known to go further.
-    pub(crate) fn has_more_news(&self, node: NodeId) -> bool {
+    /// Whether the recent changes that `node` has are known to go further.
+    pub(crate) fn has_more_recent(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.hasty_polls % MAX_HASTY_POLLS > 0)
     }
 
@@ -112,10 +112,13 @@ impl Sources {
     ) -> Option<(NodeId, Poll)> {
         self.next_due().filter(|&at| at <= now)?;
         let (_, node) = self.due.pop_first()?;
-        let &Source { incarnation, ref whole, ref begun, news, .. } = &self.nodes[&node];
+        let &Source { incarnation, ref whole, ref begun, recent, .. } = &self.nodes[&node];
         let from = begun.as_ref().map_or(groups.start, |it| it.1);
         self.in_flight += 1;
-        Some((node, Poll { groups, from, heard, incarnation, generation: whole.generation, news }))
+        Some((
+            node,
+            Poll { groups, from, heard, incarnation, generation: whole.generation, recent },
+        ))
     }
 
     /// Ends a poll that has failed. Returns whether the node has been given up.
@@ -148,14 +151,14 @@ impl Sources {
             generation,
             mut peers,
             rest,
-            news_through,
-            has_more_news,
+            recent_through,
+            has_more_recent,
             ..
         } = report;
         peers.sort_unstable();
         let source = self.source(node);
         let pause = match source.whole.generation {
-            _ if rest.is_some() || has_more_news => Duration::ZERO,
+            _ if rest.is_some() || has_more_recent => Duration::ZERO,
             0 => FIRST_INTERVAL,
             _ => INTERVAL,
         };
@@ -165,8 +168,8 @@ impl Sources {
             Some(rest) => source.begun = Some((closed_timestamp, rest)),
             None => source.whole = closed_timestamp,
         }
-        source.hasty_polls = if has_more_news { source.hasty_polls + 1 } else { 0 };
-        (source.news, source.has_failed) = (news_through, false);
+        source.hasty_polls = if has_more_recent { source.hasty_polls + 1 } else { 0 };
+        (source.recent, source.has_failed) = (recent_through, false);
         self.in_flight -= 1;
         self.due.insert((now + pause, node));
     }

@@ -16,7 +16,7 @@ use crate::{
 };
 use bytes::Bytes;
 use progress_check::ProgressCheck;
-use quillmark_ledger::News;
+use quillmark_ledger::RecentChanges;
 use quillmark_model::{GroupId, MapVersion, Moment, NodeId};
 use quillmark_proto::Change;
 use std::{
@@ -47,7 +47,7 @@ pub struct Stream {
     behind: BTreeSet<(u64, GroupId)>,
     /// Those that only their leaders can give.
     left_to_leaders: BTreeSet<GroupId>,
-    /// Those that may not have to be, by the node whose further news will tell.
+    /// Those that may not have to be, by the node whose further recent changes will tell.
     undecided: BTreeMap<NodeId, BTreeSet<GroupId>>,
     /// Groups that no closed timestamp has taken past `overdue`.
     stalled: Vec<GroupId>,
@@ -58,7 +58,7 @@ pub struct Stream {
     progress_check: ProgressCheck,
     map_version: MapVersion,
     /// By group, and the time that it follows.
-    early: BTreeMap<(GroupId, u64), News>,
+    early: BTreeMap<(GroupId, u64), RecentChanges>,
     early_bytes: usize,
     guesses: usize,
 }
@@ -169,9 +169,9 @@ impl Stream {
             );
         }
         self.begin_leader_reads(now);
-        while let Some((group, hint, errand)) = self.leader_reads.next_errand(now) {
+        while let Some((group, hint, history_rpc)) = self.leader_reads.next_history_rpc(now) {
             let node = if hint == 0 { self.guess(group, outside) } else { hint };
-            let question = Question::Errand { group, errand, heard };
+            let question = Question::HistoryRpc { group, history_rpc, heard };
             calls.push(Call { token: Token { node, subject: Subject::Group(group) }, question });
         }
         let entry = Some(self.next_entry)
@@ -223,7 +223,7 @@ impl Stream {
                 if self.leader_reads.end(group) == Some(sent) {
                     return Err(Refused::Expired(sent));
                 }
-                // The news has overtaken it.
+                // Recent changes have overtaken it.
                 self.consider(group);
             }
             (Subject::Group(group), answer) => {
@@ -246,46 +246,46 @@ impl Stream {
         if self.sources.note_incarnation(node, report.incarnation) {
             self.coverage.forget(node, &self.sources);
         }
-        for (group, news) in mem::take(&mut report.news) {
-            self.take_news(group, news);
+        for (group, recent) in mem::take(&mut report.recent) {
+            self.take_recent_changes(group, recent);
         }
         let roles = mem::take(&mut report.roles);
         for (group, replica_role) in roles.iter().cloned() {
             self.coverage.note_role(node, group, replica_role, &self.sources);
         }
         self.sources.note_report(node, report, now);
-        let earlier = (!self.sources.has_more_news(node)).then(|| self.undecided.remove(&node));
+        let earlier = (!self.sources.has_more_recent(node)).then(|| self.undecided.remove(&node));
         let groups =
             roles.into_iter().map(|it| it.0).chain(earlier.flatten().into_iter().flatten());
         groups.for_each(|group| self.consider(group));
     }
 
-    fn take_news(&mut self, group: GroupId, news: News) {
-        if news.after <= self.coverage.sent(group) {
-            self.send(group, news);
-            return self.take_early_news(group);
+    fn take_recent_changes(&mut self, group: GroupId, recent: RecentChanges) {
+        if recent.after <= self.coverage.sent(group) {
+            self.send(group, recent);
+            return self.take_early_recent_changes(group);
         }
         if self.early_bytes > max_early_bytes(&self.coverage.groups) {
             (self.early, self.early_bytes) = Default::default();
         }
-        self.early_bytes += bytes_of(&news);
+        self.early_bytes += bytes_of(&recent);
         self.early_bytes -=
-            self.early.insert((group, news.after), news).as_ref().map_or(0, bytes_of);
+            self.early.insert((group, recent.after), recent).as_ref().map_or(0, bytes_of);
     }
 
-    fn take_early_news(&mut self, group: GroupId) {
-        while let Some((_, news)) = {
+    fn take_early_recent_changes(&mut self, group: GroupId) {
+        while let Some((_, recent)) = {
             self.early
                 .extract_if((group, 0)..=(group, self.coverage.sent(group)), |_, _| true)
                 .next()
         } {
-            self.early_bytes -= bytes_of(&news);
-            self.send(group, news);
+            self.early_bytes -= bytes_of(&recent);
+            self.send(group, recent);
         }
     }
 
     /// It must follow on what has been sent.
-    fn send(&mut self, group: GroupId, News { through, changes, .. }: News) {
+    fn send(&mut self, group: GroupId, RecentChanges { through, changes, .. }: RecentChanges) {
         let sent = self.coverage.sent(group);
         if through > sent
             && let Some(changes) = self.unsent(group, changes)
@@ -332,7 +332,7 @@ impl Stream {
     }
 }
 
-/// Of the news that waits for earlier changes to be read.
+/// Of the recent changes that wait for earlier changes to be read.
 fn max_early_bytes(groups: &Range<GroupId>) -> usize {
     (groups.clone().count() << 10).clamp(1 << 20, 16 << 20)
 }

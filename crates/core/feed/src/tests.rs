@@ -25,9 +25,9 @@ fn reports() -> BTreeMap<NodeId, Report> {
         generation: 1,
         roles: vec![(0, replica_role)],
         rest: None,
-        news: Vec::new(),
-        news_through: 0,
-        has_more_news: false,
+        recent: Vec::new(),
+        recent_through: 0,
+        has_more_recent: false,
     };
     let lead = LeaderState {
         term: 5,

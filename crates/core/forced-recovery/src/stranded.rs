@@ -112,7 +112,7 @@ impl Undecided {
         chosen(intent.group).filter(|it| it.vote == intent.vote)?;
         if !intent.home.is_empty() {
             // As in a trace, only expiry excuses a missing change if the home is left. That is always unsure,
-            // since this intent's own inquiry has barred the attempt there.
+            // since this intent's own status query has barred the attempt there.
             let is_traced = !self.lacks_decision(intent);
             let gaps = answers
                 .iter()

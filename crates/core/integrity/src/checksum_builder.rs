@@ -1,14 +1,14 @@
 //! Computes the content checksums of a replica's data, as it is scanned or as it arrives.
 
 use crate::{CopyReport, Finding, encode_adoption};
-use quillmark_ledger::{Adoption, Proof, Sums, is_well_formed, prove};
+use quillmark_ledger::{Adoption, ContentChecksum, Proof, is_well_formed, prove};
 use quillmark_model::Applied;
 use serde::{Deserialize, Serialize};
 
 /// What the records so far come to.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChecksumBuilder {
-    sums: Sums,
+    sums: ContentChecksum,
     is_malformed: bool,
 }
 
@@ -22,7 +22,7 @@ impl ChecksumBuilder {
     /// Whether a snapshot with this head, and these records, may be handed to its replica. One that is
     /// not yet adopted must have the surplus that was [`confirmed`](crate::compat::confirmation),
     /// if any could be.
-    pub fn is_fit(&self, applied: &Applied, confirmed: Option<Sums>) -> bool {
+    pub fn is_fit(&self, applied: &Applied, confirmed: Option<ContentChecksum>) -> bool {
         match self.judge(applied) {
             (Finding::Unadopted, found) => {
                 confirmed.is_none() || confirmed == found.map(|it| it.surplus)

@@ -9,7 +9,7 @@ use crate::{
     report::{demand_verification, reach},
 };
 use bytes::Bytes;
-use quillmark_ledger::{Adoption, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum};
 use quillmark_model::{NodeId, ReplicaId};
 use std::collections::{BTreeSet, HashMap};
 
@@ -32,22 +32,22 @@ pub struct Loan {
 
 /// Looks for the differences that make up a damaged copy's surplus.
 pub struct Search {
-    surplus: Sums,
+    surplus: ContentChecksum,
     /// Each with who offers it, by what it would take off the surplus.
-    loans: HashMap<Sums, (Loan, BTreeSet<ReplicaId>)>,
+    loans: HashMap<ContentChecksum, (Loan, BTreeSet<ReplicaId>)>,
     bytes: usize,
 }
 
 impl Search {
     /// `surplus` is what the copy holds beyond its sums.
-    pub fn new(surplus: Sums) -> Search {
+    pub fn new(surplus: ContentChecksum) -> Search {
         Search { surplus, loans: HashMap::new(), bytes: 0 }
     }
 
     /// Notes that the copy of `lender` differs so. It need not be at the same index.
     pub fn offer(&mut self, lender: ReplicaId, loan: Loan) {
         let weigh = |value: &Option<Bytes>| {
-            let mut sums = Sums::default();
+            let mut sums = ContentChecksum::default();
             value.iter().for_each(|value| sums.add(&loan.key, value));
             sums
         };
@@ -80,7 +80,10 @@ impl Search {
         for (&relief, (_, lenders)) in &self.loans {
             let is_in = is_guessed(lenders);
             rest = if is_in { rest.minus(relief) } else { rest };
-            changes.insert(if is_in { Sums::default().minus(relief) } else { relief }, relief);
+            changes.insert(
+                if is_in { ContentChecksum::default().minus(relief) } else { relief },
+                relief,
+            );
         }
         let most = if changes.len() <= MAX_FOR_THREE { 3 } else { 2 };
         let changed = (0..=most).find_map(|count| combine(&changes, rest, count))?;
@@ -91,9 +94,13 @@ impl Search {
 }
 
 /// The values of `count` different keys of `changes` that come to `goal`.
-fn combine(changes: &HashMap<Sums, Sums>, goal: Sums, count: usize) -> Option<Vec<Sums>> {
+fn combine(
+    changes: &HashMap<ContentChecksum, ContentChecksum>,
+    goal: ContentChecksum,
+    count: usize,
+) -> Option<Vec<ContentChecksum>> {
     match count {
-        0 => (goal == Sums::default()).then(Vec::new),
+        0 => (goal == ContentChecksum::default()).then(Vec::new),
         1 => changes.get(&goal).map(|&it| vec![it]),
         _ => changes.iter().find_map(|(&change, &name)| {
             let rest = combine(changes, goal.minus(change), count - 1)?;
@@ -128,7 +135,7 @@ pub enum Objection {
 /// One that has no state hash cannot be measured yet. It gets an adoption that changes no sums, by
 /// which it stores its first entries alone.
 pub fn acceptance(before: &CopyReport, own: &CopyReport) -> Option<Adoption> {
-    let void = Adoption { after: u32::MAX, surplus: Sums::default(), trusted: None };
+    let void = Adoption { after: u32::MAX, surplus: ContentChecksum::default(), trusted: None };
     let measured = adoption_in(&own.adoption).unwrap_or(void);
     (before.adoption == own.adoption)
         .then_some(Adoption { trusted: Some(ReplicaId(own.replica)), ..measured })
@@ -191,8 +198,8 @@ mod tests {
 
     type Records = BTreeMap<u8, u8>;
 
-    fn sums_of(records: &Records) -> Sums {
-        let mut sums = Sums::default();
+    fn sums_of(records: &Records) -> ContentChecksum {
+        let mut sums = ContentChecksum::default();
         records.iter().for_each(|(&key, &value)| sums.add(&[b'a', key], &[value]));
         sums
     }
@@ -276,7 +283,10 @@ mod tests {
         assert_eq!(judge(right, sound(2)), Ok(false));
         assert_eq!(judge(right, unsound(3)), Ok(false));
         assert_eq!(judge(Adoption { trusted: None, ..right }, unsound(2)), Ok(false));
-        assert_eq!(judge(Adoption { surplus: Sums::default(), ..right }, unsound(2)), Ok(false));
+        assert_eq!(
+            judge(Adoption { surplus: ContentChecksum::default(), ..right }, unsound(2)),
+            Ok(false)
+        );
     }
 
     #[test]

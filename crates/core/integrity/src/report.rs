@@ -67,7 +67,7 @@ pub(crate) fn reach(report: &CopyReport) -> u64 {
 #[cfg(test)]
 pub(crate) mod examples {
     use super::*;
-    use quillmark_ledger::Sums;
+    use quillmark_ledger::ContentChecksum;
 
     /// A voter of three on that node, at index 9, that is not verified.
     pub(crate) fn copy(node: u32) -> CopyReport {
@@ -99,7 +99,7 @@ pub(crate) mod examples {
     }
 
     pub(crate) fn adoption(contents: u8) -> Adoption {
-        let mut surplus = Sums::default();
+        let mut surplus = ContentChecksum::default();
         surplus.add(b"akey", &[contents]);
         Adoption { after: 0, surplus, trusted: None }
     }

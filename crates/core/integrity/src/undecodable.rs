@@ -3,7 +3,7 @@
 
 use crate::mend::{Loan, MAX_BYTES, OVERHEAD_BYTES, Objection};
 use bytes::Bytes;
-use quillmark_ledger::{Head, Legibility};
+use quillmark_ledger::{Decodability, Head};
 
 /// The illegible records of one copy.
 pub struct UndecodableRecords {
@@ -21,9 +21,9 @@ impl UndecodableRecords {
     /// Takes the copy's next record.
     pub fn add(&mut self, key: &[u8], value: &[u8]) {
         let Ok(deletions) = &mut self.deletions else { return };
-        match Legibility::of(key, value, self.time) {
-            Legibility::Legible => {}
-            Legibility::Illegible if self.bytes < MAX_BYTES => {
+        match Decodability::of(key, value, self.time) {
+            Decodability::Decodable => {}
+            Decodability::Undecodable if self.bytes < MAX_BYTES => {
                 self.bytes += OVERHEAD_BYTES + key.len() + value.len();
                 let [key, value] = [key, value].map(Bytes::copy_from_slice);
                 deletions.push(Loan { key, own: Some(value), lent: None });

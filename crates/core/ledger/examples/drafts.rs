@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use quillmark_ledger::{
-    Attempt, Batch, Cache, Command, Counted, Draft, Heading, Lease, MemoryData, Prepare, Role,
+    Attempt, Batch, Cache, Command, Counted, Draft, EntryHeader, MemoryData, Pooled, Prepare, Role,
     Stack, Step, Work,
 };
 use quillmark_model::{
@@ -58,7 +58,7 @@ fn main() {
         let start = Instant::now();
         let entry = command.to_entry(
             1,
-            Heading {
+            EntryHeader {
                 agreed: None,
                 is_short: false,
                 is_second: false,
@@ -124,7 +124,7 @@ fn resolve(vote: u64) -> Step {
 }
 
 /// Only these are read again.
-fn store(draft: Lease<Draft>, data: &MemoryData) -> Applied {
+fn store(draft: Pooled<Draft>, data: &MemoryData) -> Applied {
     let mut kept = Vec::new();
     for (key, value) in draft.changes().filter(|(key, _)| matches!(key[0], NUMBERS..HISTORY)) {
         PackedChanges::push(&mut kept, key, value);

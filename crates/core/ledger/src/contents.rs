@@ -1,8 +1,8 @@
 //! A copy as its clients see it: accounts, keys and values, with nothing of how they are stored.
 
 use crate::{
+    dedup,
     keys::{self, Account, ENTRIES_END, NUMBERS_END, as_entry, as_number},
-    outcomes,
     overlay::{Changes, Span, Visit, scan_through},
     summary::Summary,
 };
@@ -25,7 +25,7 @@ pub fn revision(summary: &[u8]) -> Option<Revision> {
 
 /// Whether a ledger could use this stored key and value. Any value of a client's will do.
 pub fn is_well_formed(key: &[u8], value: &[u8]) -> bool {
-    key.first() != Some(&section::OUTCOMES) || outcomes::is_record(key, value)
+    key.first() != Some(&section::OUTCOMES) || dedup::is_record(key, value)
 }
 
 /// A place in a copy that does not change. Accounts come by hash, and their keys ascending.

@@ -1,13 +1,13 @@
-//! Works out what an entry would make of a copy, without storing it.
+//! Speculative apply: works out an entry's write set, called its *draft*, without storing it.
 
 use crate::{
-    Cache, Command, EncodedReply, Ledger, News, Oversized, Write,
+    Cache, Command, EncodedReply, Ledger, Oversized, RecentChanges, Write,
     entry::{Body, OpRef, Opened, Writes},
     format,
     head::{self, BadHead},
-    lease::{Lease, Reusable, Shelf},
     ledger::{ENTRY, Respond},
     overlay::{Overlay, Run},
+    pool::{FreeList, Pooled, Reusable},
     read_ahead::ReadAhead,
 };
 use bytes::Bytes;
@@ -25,8 +25,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Draft {
     /// The head after it.
     pub applied: Applied,
-    /// What it has settled, if that was [asked for](Desk::gather_news).
-    pub news: Option<Box<News>>,
+    /// What it has finalized, if that was [asked for](ApplyContext::gather_recent_changes).
+    pub recent: Option<Box<RecentChanges>>,
     pub(crate) run: Run,
 }
 
@@ -43,7 +43,7 @@ impl Default for Draft {
         let (replica, copy, position) = (ReplicaId(0), CopyId(0), Position::default());
         let membership = Membership::bootstrap(Replicas::new());
         let applied = Applied { replica, copy, position, membership, summary: Bytes::new() };
-        Draft { applied, news: None, run: Run::default() }
+        Draft { applied, recent: None, run: Run::default() }
     }
 }
 
@@ -51,13 +51,13 @@ impl Reusable for Draft {
     const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 2 << 10;
 
-    fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Draft> = const { Shelf::empty() });
-        &SHELF
+    fn free_list() -> &'static LocalKey<FreeList<Self>> {
+        thread_local!(static FREE_LIST: FreeList<Draft> = const { FreeList::empty() });
+        &FREE_LIST
     }
 
     fn clear(&mut self) -> usize {
-        (self.applied.summary, self.news) = (Bytes::new(), None);
+        (self.applied.summary, self.recent) = (Bytes::new(), None);
         self.run.clear()
     }
 
@@ -82,8 +82,8 @@ pub struct Findings {
     pub backdate: Option<u64>,
     /// Whether it is without requests, and so ends any plan for a prune.
     pub is_prune: bool,
-    /// Present if the group then has changes that wait only for further entries to settle them.
-    pub owed_settling: Option<crate::RoomToSettle>,
+    /// Present if the group then has changes that wait only for further entries to finalize them.
+    pub owed_finalizing: Option<crate::RoomToFinalize>,
     /// See [`Adoption::trusted`](crate::Adoption::trusted).
     pub trusted: Option<ReplicaId>,
     /// The group's ledger time after it.
@@ -104,13 +104,13 @@ pub struct Stack<'a> {
     /// Its head in the store.
     pub stored: &'a Applied,
     /// Of the entries that follow, in order.
-    pub drafts: &'a [Lease<Draft>],
+    pub drafts: &'a [Pooled<Draft>],
     /// Whether to read past the store's caches and filters.
     pub is_careful: bool,
 }
 
 /// A ledger on top of a [`Stack`], whose head has been checked.
-pub struct Desk<'a> {
+pub struct ApplyContext<'a> {
     ledger: Ledger<'a>,
     head: &'a Applied,
     state_hash: Option<StateHash>,
@@ -126,14 +126,14 @@ impl<'a> Stack<'a> {
     /// To draft, `cache` must be that of the last draft. Reads do not use it. Like any damage that is
     /// met later, a bad head marks the copy as unreadable.
     #[inline(always)]
-    pub fn open(self, cache: &'a mut Cache) -> Desk<'a> {
+    pub fn open(self, cache: &'a mut Cache) -> ApplyContext<'a> {
         let (head, Stack { data, group, drafts, is_careful, .. }) = (self.head(), self);
         let overlay = Overlay::new(data, (group, head.copy), drafts, is_careful);
         let state_hash = head::state_hash_of(head).unwrap_or_else(|BadHead| {
             data.note_malformed(group, "its head");
             None
         });
-        Desk {
+        ApplyContext {
             ledger: Ledger::over(overlay, &head.summary, cache),
             head,
             state_hash,
@@ -142,15 +142,15 @@ impl<'a> Stack<'a> {
     }
 }
 
-impl Desk<'_> {
+impl ApplyContext<'_> {
     /// From now on it gives up, with no effect, where it would have waited for the store or taken long.
     pub fn stay_in_memory(&mut self) {
         self.ledger.overlay.stay_in_memory();
     }
 
-    /// Has the draft bring its [`News`].
-    pub fn gather_news(&mut self) {
-        self.ledger.gather_news();
+    /// Has the draft bring its [`RecentChanges`].
+    pub fn gather_recent_changes(&mut self) {
+        self.ledger.gather_recent_changes();
     }
 
     /// Call it before each read, with that one and those after it. Their cold keys are then read in parallel.
@@ -183,7 +183,7 @@ impl Desk<'_> {
         index: u64,
         entry: &Entry,
         mut answer: impl FnMut(&Write<'_>, Result<EncodedReply<'_>, Oversized>),
-    ) -> Option<(Lease<Draft>, Findings)> {
+    ) -> Option<(Pooled<Draft>, Findings)> {
         let (position, mut findings) = (Position { index, term: entry.term }, Findings::default());
         Some((self.draft_into(position, entry, &mut findings, &mut answer)?, findings))
     }
@@ -195,11 +195,11 @@ impl Desk<'_> {
         entry: &Entry,
         findings: &mut Findings,
         answer: Respond<'_>,
-    ) -> Option<Lease<Draft>> {
+    ) -> Option<Pooled<Draft>> {
         let (ledger, head, state_hash) = (&mut self.ledger, self.head, self.state_hash);
         assert_eq!(position.index, head.position.index + 1, "a copy skipped an entry");
-        let Opened { body, checksum, heading } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
-        (ledger.heading, ledger.weight) = (heading, entry.data.len() + Command::growth_of(entry));
+        let Opened { body, checksum, header } = ledger.overlay.demand(ENTRY, Opened::of(entry))?;
+        (ledger.header, ledger.weight) = (header, entry.data.len() + Command::growth_of(entry));
         if checksum.is_some() {
             ledger.format = format::SIGNED_VERSION;
         } else if state_hash.is_some() && !entry.data.is_empty() {
@@ -221,7 +221,7 @@ impl Desk<'_> {
                 }
                 Command::Configure(new) => {
                     membership = new;
-                    if heading.is_second && new.has_sole_voter() {
+                    if header.is_second && new.has_sole_voter() {
                         ledger.note_revival();
                     }
                     None
@@ -240,7 +240,7 @@ impl Desk<'_> {
                 answer(write, result);
             });
         }
-        findings.owed_settling = ledger.owed_settling();
+        findings.owed_finalizing = ledger.owed_finalizing();
         findings.discarded_bytes = ledger.overlay.discarded_bytes;
         if ledger.overlay.has_missed() {
             return None;
@@ -250,12 +250,12 @@ impl Desk<'_> {
             ledger.prune_after = Some(0);
         }
         assert!(ledger.summary.time >= earlier_time, "a group's ledger time has gone back");
-        ledger.summary.time = ledger.summary.time.max(heading.time);
+        ledger.summary.time = ledger.summary.time.max(header.time);
         (findings.prune_after, findings.backdate) = (ledger.prune_after, ledger.backdate);
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
-        findings.kept_after = ledger.summary.extent.kept_after;
-        let mut draft = Lease::<Draft>::default();
-        let Draft { applied, news, run } = &mut *draft;
+        findings.kept_after = ledger.summary.bounds.kept_after;
+        let mut draft = Pooled::<Draft>::default();
+        let Draft { applied, recent, run } = &mut *draft;
         ledger.finish(run);
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
         if findings.unfinished.is_some() || ledger.has_paid {
@@ -271,7 +271,7 @@ impl Desk<'_> {
         }
         (applied.replica, applied.copy, applied.position) = (head.replica, head.copy, position);
         applied.membership.clone_from(membership);
-        (applied.summary, *news) = (Bytes::copy_from_slice(&ledger.encoded), ledger.news());
+        (applied.summary, *recent) = (Bytes::copy_from_slice(&ledger.encoded), ledger.recent());
         Some(draft)
     }
 }

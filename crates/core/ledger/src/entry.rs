@@ -8,6 +8,6 @@ mod write;
 pub(crate) use batch::Writes;
 pub use batch::{Batch, Oversized};
 pub(crate) use command::{Body, Opened};
-pub use command::{Command, Decoded, Heading};
+pub use command::{Command, Decoded, EntryHeader};
 pub(crate) use op::OpRef;
 pub use write::Write;

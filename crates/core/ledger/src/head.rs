@@ -1,11 +1,12 @@
-//! A copy's head, its state hash, and the proof of a copy against it.
+//! A copy's *head*, which is the metadata that is stored beside its records, its state hash, and
+//! the proof of a copy against it.
 //!
 //! The head is the copy's [`Applied`]. Its summary ends with a link, which covers the previous
 //! state hash, the last entry and its replies, and then with the state hash: a hash of the whole
 //! head. The link's last two bytes check the head's *place* alone, which is its position and its
 //! membership.
 
-use crate::{Extent, Sums, encoding::Writer, format, summary::Summary};
+use crate::{ContentChecksum, HistoryBounds, encoding::Writer, format, summary::Summary};
 use quillmark_model::{Applied, Membership, Position, ReplicaId, StateHash};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -20,22 +21,23 @@ pub struct Head {
     /// `None` until the group's first entry of the present format.
     pub state_hash: Option<StateHash>,
     /// What its records add up to, if it [is whole](Head::is_whole).
-    pub sums: Sums,
+    pub sums: ContentChecksum,
     /// How many [`Adoption`]s it has taken. A group that began with sums counts as having had one.
     pub adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub time: u64,
-    /// All changes up to this time have settled, and there will never be another. It is `time` unless
-    /// a transaction is under way.
+    /// All changes up to this time have been finalized, and there will never be another. It is
+    /// `time` unless a transaction is under way.
     pub final_through: u64,
     /// Which changes it holds.
-    pub extent: Extent,
-    /// Whether others have had their effect, and have yet to settle.
-    pub has_unsettled: bool,
+    pub bounds: HistoryBounds,
+    /// Whether others have had their effect, and have yet to be finalized.
+    pub has_unfinalized: bool,
     /// Whether a restore has yet to say that all its history is in. Nothing expires until then.
     pub is_loading: bool,
-    /// It prepares no attempt that was born by this time. A revival raises that, and so does an inquiry.
-    pub bar: u64,
+    /// It prepares no attempt that was born by this time. A revival raises that, and so does a
+    /// status query.
+    pub abort_watermark: u64,
 }
 
 /// A head that is malformed, or that does not match its own state hash.
@@ -48,7 +50,7 @@ pub struct Adoption {
     /// How many the group had had. It has no effect after any other number, so it can be repeated.
     pub after: u32,
     /// What that copy holds beyond its sums. It is the same at every index.
-    pub surplus: Sums,
+    pub surplus: ContentChecksum,
     /// A replica that an operator has chosen. It stores all up to this entry on its own word.
     pub trusted: Option<ReplicaId>,
 }
@@ -72,23 +74,23 @@ impl Head {
     pub fn of(applied: &Applied) -> Option<Head> {
         let (state_hash, summary) =
             (state_hash_of(applied).ok()?, Summary::decode(&applied.summary)?);
-        let Summary { sums, adoptions, time, extent, .. } = summary;
+        let Summary { sums, adoptions, time, bounds, .. } = summary;
         Some(Head {
             state_hash,
             sums,
             adoptions,
             time,
             final_through: summary.final_through(),
-            extent,
-            has_unsettled: summary.settlement.first_unsettled.is_some(),
-            is_loading: summary.settlement.loading != 0,
-            bar: summary.tally.bar,
+            bounds,
+            has_unfinalized: summary.finalization.first_unfinalized.is_some(),
+            is_loading: summary.finalization.loading != 0,
+            abort_watermark: summary.tally.abort_watermark,
         })
     }
 
     /// Whether its keys may have changed after a time through which it is final.
     pub fn has_changed_after(&self, time: u64) -> bool {
-        self.has_unsettled || self.extent.last_change > time
+        self.has_unfinalized || self.bounds.last_change > time
     }
 
     /// Whether its sums cover all that the copy should hold.
@@ -98,7 +100,7 @@ impl Head {
 }
 
 /// Judges a frozen copy whose head is `applied`, and whose records add up to `found`.
-pub fn prove(applied: &Applied, found: Sums) -> Proof {
+pub fn prove(applied: &Applied, found: ContentChecksum) -> Proof {
     let Some(head) = Head::of(applied) else { return Proof::BadHead };
     let adoption =
         Adoption { after: head.adoptions, surplus: found.minus(head.sums), trusted: None };

@@ -6,13 +6,13 @@ mod requests;
 mod steps;
 
 use crate::{
-    Adoption, Batch, EncodedReply, Heading, Oversized, Unfinished, Write,
+    Adoption, Batch, EncodedReply, EntryHeader, Oversized, Unfinished, Write,
+    dedup::{CachedIndex, NEAR_MICROS},
     entry::Writes,
     format,
     history::Recorder,
-    lease::Lease,
-    outcomes::{CachedIndex, NEAR_MICROS},
     overlay::{Overlay, Run},
+    pool::Pooled,
     read_ahead::ReadAhead,
     summary::Summary,
 };
@@ -49,7 +49,7 @@ pub struct Ledger<'a> {
     /// The latest format of any entry that has been applied.
     pub(crate) format: u8,
     /// That of the present entry.
-    pub(crate) heading: Heading,
+    pub(crate) header: EntryHeader,
     /// What that entry was counted for: its size and its growth.
     pub(crate) weight: usize,
     /// See [`Findings`](crate::Findings).
@@ -64,12 +64,12 @@ pub struct Ledger<'a> {
     moved_bytes: usize,
     /// A hash of what the rules of transactions have found in the present entry. It is 0 unless that is of the second version.
     pub(crate) grounds: Cell<u64>,
-    /// No change at this time or later had settled before the present entry.
+    /// No change at this time or later had been finalized before the present entry.
     open_from: u64,
     /// `None` until the entry needs it.
-    recorder: Option<Lease<Recorder>>,
+    recorder: Option<Pooled<Recorder>>,
     /// The last reply, and in the end the summary.
-    pub(crate) encoded: Lease<Vec<u8>>,
+    pub(crate) encoded: Pooled<Vec<u8>>,
     index: &'a mut CachedIndex,
 }
 
@@ -91,13 +91,13 @@ impl<'a> Ledger<'a> {
     #[inline(always)]
     pub(crate) fn over(overlay: Overlay<'a>, stored: &[u8], cache: &'a mut Cache) -> Ledger<'a> {
         let format = stored.first().copied().unwrap_or(format::FIRST_VERSION);
-        let (summary, heading, prune_after, backdate, encoded) = Default::default();
+        let (summary, header, prune_after, backdate, encoded) = Default::default();
         let (index, unfinished, allowed_bytes) = (&mut cache.outcomes, None, 0);
         let mut ledger = Ledger {
             overlay,
             summary,
             format,
-            heading,
+            header,
             weight: 0,
             prune_after,
             backdate,
@@ -186,7 +186,7 @@ impl<'a> Ledger<'a> {
     fn run_writes(&mut self, writes: Writes<'_>, answer: Respond<'_>) {
         let Summary { version, sums, adoptions, .. } = self.summary;
         self.summary.numbers.has_all_balances |=
-            sums.entries() == 0 && adoptions > 0 && self.heading.is_third;
+            sums.entries() == 0 && adoptions > 0 && self.header.is_third;
         self.open_from = self.summary.tally.oldest_vote().unwrap_or(self.next_time());
         let (mut rest, mut ahead) = (writes, ReadAhead::default());
         while let Some(write) = rest.next() {

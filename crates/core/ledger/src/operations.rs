@@ -10,7 +10,7 @@ pub use scan::SCAN_BYTES;
 use crate::{
     encoding::OpenField,
     entry::OpRef,
-    history::{Added, KeyChange, Trail},
+    history::{Added, ChangedKeys, KeyChange},
     keys::Account,
     numbers::{self, NumberNames},
     overlay::{Overlay, Slot},
@@ -40,18 +40,21 @@ pub(crate) enum Ending {
     Malformed,
 }
 
-/// Makes their changes in the overlay, unless one fails, and notes them in `trail`.
+/// Makes their changes in the overlay, unless one fails, and notes them in `changed_keys`.
 /// `out` then holds just the encoded outcome. Unless it `puts_numbers`, only an `Add` makes a number.
 pub(crate) fn run<'a>(
     (account, context): (Account<'a>, Context<'a>),
     ops: impl Iterator<Item = OpRef<'a>>,
     overlay: &mut Overlay<'_>,
     (names, puts_numbers): (&mut NumberNames, bool),
-    trail: Option<&mut Trail>,
+    changed_keys: Option<&mut ChangedKeys>,
     out: &mut Vec<u8>,
 ) -> Ending {
-    let mut attempt =
-        Attempt { trail, puts_numbers, ..Attempt::new(account, context, overlay, *names, out) };
+    let mut attempt = Attempt {
+        changed_keys,
+        puts_numbers,
+        ..Attempt::new(account, context, overlay, *names, out)
+    };
     let (Ok(ending) | Err(ending)) = attempt.run_or_undo(ops).inspect(|_| *names = attempt.names);
     ending
 }
@@ -112,7 +115,7 @@ struct Attempt<'a, 'b, 'c> {
     overlay: &'b mut Overlay<'c>,
     account: Account<'a>,
     names: NumberNames,
-    trail: Option<&'b mut Trail>,
+    changed_keys: Option<&'b mut ChangedKeys>,
     out: &'b mut Vec<u8>,
     /// The last key that was used, and where it is. A guarded write needs it again.
     last: Option<(&'a [u8], Slot)>,
@@ -142,7 +145,7 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
             overlay,
             account,
             names,
-            trail: None,
+            changed_keys: None,
             out,
             last: None,
             ending,
@@ -299,8 +302,8 @@ impl<'a, 'b, 'c> Attempt<'a, 'b, 'c> {
     ) -> Slot {
         let edits = &mut *self.overlay.edits;
         self.ending = Ending::Changed;
-        if let Some(trail) = &mut self.trail {
-            trail.note(KeyChange {
+        if let Some(changed_keys) = &mut self.changed_keys {
+            changed_keys.note(KeyChange {
                 key,
                 before: edits.value(old),
                 after: value,

@@ -10,7 +10,7 @@ pub(crate) use edits::{Savepoint, Slot, Value};
 pub(crate) use merge::{Changes, Span, Visit, scan_through};
 pub(crate) use run::Run;
 
-use crate::{Draft, keys::Account, lease::Lease, sums::hash_key};
+use crate::{Draft, content_checksum::hash_key, keys::Account, pool::Pooled};
 use edits::Edits;
 use merge::amend;
 use quillmark_model::{CopyId, Data, GroupId};
@@ -23,7 +23,7 @@ const MAX_PROMPT_BYTES: usize = 8 << 10;
 /// A stored copy with drafts on top, and then the changes of the present entry.
 pub(crate) struct Overlay<'a> {
     below: Below<'a>,
-    pub(crate) edits: Lease<Edits>,
+    pub(crate) edits: Pooled<Edits>,
     /// The size of the large results that operations had before they failed.
     pub(crate) discarded_bytes: usize,
 }
@@ -33,7 +33,7 @@ struct Below<'a> {
     data: &'a dyn Data,
     group: GroupId,
     copy: CopyId,
-    drafts: &'a [Lease<Draft>],
+    drafts: &'a [Pooled<Draft>],
     is_careful: bool,
     may_wait: bool,
     is_aside: bool,
@@ -49,7 +49,7 @@ impl<'a> Overlay<'a> {
     pub(crate) fn new(
         data: &'a dyn Data,
         (group, copy): (GroupId, CopyId),
-        drafts: &'a [Lease<Draft>],
+        drafts: &'a [Pooled<Draft>],
         is_careful: bool,
     ) -> Overlay<'a> {
         let (may_wait, (has_missed, prompt_bytes, scanned)) = (true, Default::default());
@@ -65,7 +65,7 @@ impl<'a> Overlay<'a> {
             prompt_bytes,
             scanned,
         };
-        Overlay { below, edits: Lease::default(), discarded_bytes: 0 }
+        Overlay { below, edits: Pooled::default(), discarded_bytes: 0 }
     }
 
     pub(crate) fn group(&self) -> GroupId {
@@ -127,7 +127,8 @@ impl<'a> Overlay<'a> {
         }
     }
 
-    /// Changes a record without reading it, given its [weight](crate::sums::weight), or 0 if it is missing.
+    /// Changes a record without reading it, given its [weight](crate::content_checksum::weight), or
+    /// 0 if it is missing.
     pub(crate) fn overwrite(&mut self, key: &[u8], weight: u64, value: Option<&[u8]>) {
         let slot = self.edits.slot(|out| out.extend_from_slice(key));
         self.edits.overwrite(slot, weight, value);
@@ -185,7 +186,13 @@ impl Below<'_> {
     }
 
     /// Scans a span of what is stored, as amended by `drafts`.
-    fn scan(&self, drafts: &[Lease<Draft>], memo: Option<&Memo>, span: Span<'_>, visit: Visit<'_>) {
+    fn scan(
+        &self,
+        drafts: &[Pooled<Draft>],
+        memo: Option<&Memo>,
+        span: Span<'_>,
+        visit: Visit<'_>,
+    ) {
         for (place, draft) in drafts.iter().enumerate().rev() {
             let within = draft.run.within(span);
             if within.len() > 0 {

@@ -5,7 +5,7 @@
 //! so it finds them, and the group's leader proposes their promotion. No client can see that.
 
 use crate::{
-    Errand,
+    HistoryRpc,
     keys::{self, Account},
     numbers::NumberNames,
     operations::locate,
@@ -59,8 +59,8 @@ impl ColdNumbers {
     }
 
     /// The writes that promote them.
-    pub fn into_errands(self) -> impl Iterator<Item = Errand> {
-        self.found.into_iter().map(Errand::Promote)
+    pub fn into_history_rpcs(self) -> impl Iterator<Item = HistoryRpc> {
+        self.found.into_iter().map(HistoryRpc::Promote)
     }
 }
 

@@ -1,13 +1,13 @@
 //! What a group keeps beside its accounts.
 
 use crate::{
-    Sums,
+    ContentChecksum,
+    dedup::DedupTable,
     encoding::{Reader, Writer},
     format::{self, Style},
     head::SIGNATURE_BYTES,
-    history::{Extent, Settlement},
+    history::{Finalization, HistoryBounds},
     numbers::NumberNames,
-    outcomes::Outcomes,
     transactions::Tally,
 };
 
@@ -24,20 +24,20 @@ pub(crate) struct Summary {
     /// The latest deadline of any write that had an id.
     pub(crate) resendable_until_unix_micros: u64,
     pub(crate) numbers: NumberNames,
-    pub(crate) outcomes: Outcomes,
+    pub(crate) outcomes: DedupTable,
     /// The greatest that any write has had. The first format ends before it, and the second after it,
     /// or before it if it is 0.
     pub(crate) restore_epoch: u64,
     /// Of all that has changed since the summary was first signed, and all that has been adopted.
-    pub(crate) sums: Sums,
+    pub(crate) sums: ContentChecksum,
     /// A group that held nothing when its sums began counts as adopted once.
     pub(crate) adoptions: u32,
     /// The greatest ledger time of any entry or write.
     pub(crate) time: u64,
-    pub(crate) extent: Extent,
+    pub(crate) bounds: HistoryBounds,
     /// These two are left out until the group has had a part in a transaction.
     pub(crate) tally: Tally,
-    pub(crate) settlement: Settlement,
+    pub(crate) finalization: Finalization,
 }
 
 impl Summary {
@@ -66,14 +66,14 @@ impl Summary {
             format::VERSION => self.restore_epoch = from.word().unwrap_or(0),
             format::SIGNED_VERSION => {
                 self.restore_epoch = from.varint()?;
-                self.sums = Sums::decode(from)?;
+                self.sums = ContentChecksum::decode(from)?;
                 self.adoptions = from.varint32()?;
                 self.time = from.word()?;
                 let flags = from.byte()?;
                 self.numbers.has_all_balances = flags & HAS_ALL_BALANCES != 0;
-                self.extent = Extent::decode(from, self.time, flags & HAS_TRANSACTED != 0)?;
+                self.bounds = HistoryBounds::decode(from, self.time, flags & HAS_TRANSACTED != 0)?;
                 if from.0.len() > SIGNATURE_BYTES {
-                    ((self.tally, self.settlement), from.0) =
+                    ((self.tally, self.finalization), from.0) =
                         postcard::take_from_bytes(from.0).ok()?;
                 }
                 if from.0.len() > SIGNATURE_BYTES {
@@ -86,14 +86,14 @@ impl Summary {
         from.0.is_empty().then_some(())
     }
 
-    /// All changes up to this time have settled, and there will never be another.
+    /// All changes up to this time have been finalized, and there will never be another.
     pub(crate) fn final_through(&self) -> u64 {
         self.first_open().map_or(self.time, |first| first.saturating_sub(1))
     }
 
-    /// The earliest time of an intent, or of a change that has not settled.
+    /// The earliest time of an intent, or of a change that has not been finalized.
     pub(crate) fn first_open(&self) -> Option<u64> {
-        self.tally.oldest_vote().into_iter().chain(self.settlement.first_unsettled).min()
+        self.tally.oldest_vote().into_iter().chain(self.finalization.first_unfinalized).min()
     }
 
     /// One of the signed format has yet to be signed.
@@ -112,12 +112,12 @@ impl Summary {
             out.word(self.time);
             let flag = |is_set, bit| if is_set { bit } else { 0 };
             out.push(
-                flag(self.extent.has_transacted, HAS_TRANSACTED)
+                flag(self.bounds.has_transacted, HAS_TRANSACTED)
                     | flag(self.numbers.has_all_balances, HAS_ALL_BALANCES),
             );
-            self.extent.encode(self.time, out);
-            if (self.tally, self.settlement) != Default::default() {
-                out.value(&(self.tally, self.settlement));
+            self.bounds.encode(self.time, out);
+            if (self.tally, self.finalization) != Default::default() {
+                out.value(&(self.tally, self.finalization));
             }
             if self.tally.standing_from != 0 {
                 out.word(self.tally.standing_from);

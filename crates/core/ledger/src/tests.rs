@@ -10,8 +10,8 @@ mod scans;
 mod transactions;
 
 use crate::{
-    Batch, Cache, Command, Cursor, EncodedReply, Findings, Heading, Ledger, MemoryData, Oversized,
-    Stack,
+    Batch, Cache, Command, Cursor, EncodedReply, EntryHeader, Findings, Ledger, MemoryData,
+    Oversized, Stack,
 };
 use bytes::Bytes;
 use quillmark_model::{Applied, CopyId, Data, Entry, EntryKind, Membership, Position, ReplicaId};
@@ -26,7 +26,7 @@ struct Group {
     cache: Cache,
     /// Whether it gets entries of the second format, and so has a head with no signature.
     is_old: bool,
-    heading: Heading,
+    header: EntryHeader,
     findings: Findings,
 }
 
@@ -34,7 +34,7 @@ impl Group {
     fn apply(&mut self, unix_micros: u64, requests: Vec<Request>) -> Vec<Reply> {
         let entry = match Batch::new(unix_micros, requests) {
             batch if self.is_old => second_format(batch),
-            batch => Command::Writes(batch).to_entry(1, self.heading).data,
+            batch => Command::Writes(batch).to_entry(1, self.header).data,
         };
         self.apply_entry(entry).into_iter().map(Result::unwrap).collect()
     }
@@ -301,9 +301,9 @@ fn a_read_in_memory_succeeds_only_if_nothing_would_wait() {
     let succeeds = |group: &mut Group, ops: Vec<Op>| {
         let (data, stored) = (&group.data, &group.head());
         let stack = Stack { data, group: 0, stored, drafts: &[], is_careful: false };
-        let mut desk = stack.open(&mut group.cache);
-        desk.stay_in_memory();
-        desk.read(&request(ops)).is_some()
+        let mut context = stack.open(&mut group.cache);
+        context.stay_in_memory();
+        context.read(&request(ops)).is_some()
     };
     assert!(succeeds(&mut group, vec![Op::get("balance"), Op::get("other")]));
     assert!(!succeeds(&mut group, vec![Op::scan("", "", 1)]));

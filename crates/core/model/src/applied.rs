@@ -40,11 +40,12 @@ pub mod section {
     pub const NUMBERS: u8 = b'n';
     /// The outcomes of recent writes. Each key is set only once, and deleted soon after.
     pub const OUTCOMES: u8 = b'o';
-    /// The last settled values of keys whose changes wait to settle. Each may be set many times, and is deleted soon.
-    pub const STANDINGS: u8 = b's';
+    /// The last finalized values of keys whose changes wait to be finalized. Each may be set many
+    /// times, and is deleted soon.
+    pub const FINALIZED_VALUES: u8 = b's';
     /// Intents, their locks, and decisions. Each is deleted soon, and a lock may be set many times.
     pub const TRANSACTIONS: u8 = b't';
-    /// Changes that wait to settle. Each key is set once, and deleted soon.
+    /// Changes that wait to be finalized. Each key is set once, and deleted soon.
     pub const BACKLOG: u8 = b'u';
     /// Pages of accounts' changes. Each is written once, only ever scanned, and ended by a [cutoff](crate::Cutoffs).
     pub const HISTORY: u8 = b'x';

@@ -15,7 +15,7 @@ pub use task::{Beside, DraftOrder, Drafted, Outcome, ReadResult, Reading, Task};
 
 use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
-use quillmark_ledger::{Cache, Draft, Head, Lease, Stack, state_hash_of};
+use quillmark_ledger::{Cache, Draft, Head, Pooled, Stack, state_hash_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, ReplicaId, ReportedHash};
 use smallvec::SmallVec;
 use std::mem;
@@ -31,7 +31,7 @@ pub struct Applier {
     /// The stored head. It is read from the store when first needed.
     stored: Option<Applied>,
     /// Of the entries that follow it.
-    drafts: SmallVec<[Lease<Draft>; 2]>,
+    drafts: SmallVec<[Pooled<Draft>; 2]>,
     /// As of the last draft.
     cache: Cache,
     /// The last entry that was to be stored. Only a quarantined copy falls short of it, and keeps
@@ -243,11 +243,12 @@ impl Applier {
     }
 }
 
-/// It comes before the draft is stored, so that no poll sees the head and misses the news.
+/// It comes before the draft is stored, so that no poll sees the head and misses the recent
+/// changes.
 #[inline]
 fn publish(draft: &mut Draft, Context { group, budget, .. }: Context<'_>) {
-    if let Some(news) = draft.news.take() {
-        budget.poll_state.publish(group, *news, budget.limits.news_bytes / 4);
+    if let Some(recent) = draft.recent.take() {
+        budget.poll_state.publish(group, *recent, budget.limits.recent_bytes / 4);
     }
 }
 
@@ -258,7 +259,7 @@ fn index_of(draft: &Draft) -> u64 {
 fn stack<'a>(
     Context { group, data, .. }: Context<'a>,
     stored: &'a Option<Applied>,
-    drafts: &'a [Lease<Draft>],
+    drafts: &'a [Pooled<Draft>],
 ) -> Stack<'a> {
     let stored = stored.as_ref().expect("the head has been loaded");
     Stack { data, group, stored, drafts, is_careful: false }

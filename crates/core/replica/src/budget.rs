@@ -23,7 +23,7 @@ use crossbeam_utils::CachePadded;
 use memory::Memory;
 use quillmark_model::Backpressure;
 use quillmark_time::LedgerClock;
-use quillmark_transactions::{Holds, LedGroups};
+use quillmark_transactions::{LedGroups, ProtectedTimestamps};
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -47,7 +47,7 @@ pub struct Limits {
     /// What all hot groups together may propose and read. One alone may have twice this.
     pub hot_bytes_per_second: u64,
     /// For the latest changes, while the feed is followed. A quarter as much again may wait for a poll.
-    pub news_bytes: usize,
+    pub recent_bytes: usize,
     /// The most groups that do one kind of background task at once, however long a round trip takes.
     pub permits: usize,
 }
@@ -60,7 +60,7 @@ impl Default for Limits {
             entry_bytes: 512 << 20,
             index_bytes: 512 << 20,
             hot_bytes_per_second: 25_000_000,
-            news_bytes: 64 << 20,
+            recent_bytes: 64 << 20,
             permits: 8_192,
         }
     }
@@ -89,7 +89,7 @@ pub struct Budget {
     /// The node's ledger time.
     pub clock: CachePadded<LedgerClock>,
     /// What keeps history from expiring.
-    pub holds: Holds,
+    pub protected_timestamps: ProtectedTimestamps,
     /// Whoever gives the replicas their turns keeps this up to date.
     pub led_groups: LedGroups,
 }

@@ -14,8 +14,8 @@ pub fn observe_record(clock: &LedgerClock, record: &LogRecord) {
 
 /// For a copy's head, unless that is bad.
 pub(crate) fn observe_head(clock: &LedgerClock, applied: &Applied) {
-    if let Some(Head { time, extent, .. }) = Head::of(applied) {
+    if let Some(Head { time, bounds, .. }) = Head::of(applied) {
         let map_version = applied.membership.epoch;
-        clock.observe_all(LatestObserved { time, map_version, kept_after: extent.kept_after });
+        clock.observe_all(LatestObserved { time, map_version, kept_after: bounds.kept_after });
     }
 }

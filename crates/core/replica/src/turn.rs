@@ -4,7 +4,7 @@ use crate::{
     Applier, Budget, Context, Delivery, Drafted, Path, Permit, Placement, ReadResult, Snapshot,
     Spares, SpoolTask, Task, budget::permits::Purpose, redirect::redirect_to,
 };
-use quillmark_ledger::{Adoption, Heading, Lease, Unfinished};
+use quillmark_ledger::{Adoption, EntryHeader, Pooled, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Ending, Entry, Envelope, GroupId, IncarnationId, LogRecord, METADATA_GROUP,
     MapVersion, Moment, NodeId, Position, ReadRound, ReplicaId, Urgency, World,
@@ -17,7 +17,7 @@ pub enum Input<T> {
     /// A valid client request with an explicit deadline.
     Request(Box<Request>, T),
     /// What came of an entry on this copy.
-    Drafted(Lease<Drafted>),
+    Drafted(Pooled<Drafted>),
     /// What came of some reads.
     ReadResult(Box<ReadResult>),
     /// To be proposed, if this replica leads.
@@ -253,20 +253,20 @@ impl<T> Turn<'_, T> {
     }
 
     /// For an entry of `count` writes, which get ledger times that nothing here has had.
-    pub(crate) fn heading(&self, count: usize) -> Heading {
-        self.heading_from(self.write_time.filter(|_| self.group != METADATA_GROUP), count)
+    pub(crate) fn header(&self, count: usize) -> EntryHeader {
+        self.header_from(self.write_time.filter(|_| self.group != METADATA_GROUP), count)
     }
 
     /// The same for an entry that no client has asked for. It does not raise ledger time to the
     /// write time, so an idle cluster does not follow a jump of its clocks. The metadata group's
     /// entries are all of that kind.
-    pub(crate) fn upkeep_heading(&self, count: usize) -> Heading {
-        self.heading_from(None, count)
+    pub(crate) fn upkeep_heading(&self, count: usize) -> EntryHeader {
+        self.header_from(None, count)
     }
 
-    fn heading_from(&self, write_time: Option<WallTime>, count: usize) -> Heading {
+    fn header_from(&self, write_time: Option<WallTime>, count: usize) -> EntryHeader {
         let time = self.budget.clock.take(count as u64, write_time).0;
-        Heading { time, is_second: true, is_third: true, ..Heading::default() }
+        EntryHeader { time, is_second: true, is_third: true, ..EntryHeader::default() }
     }
 
     pub(crate) fn hold(&mut self, (request, reply): (Request, Reply), ticket: T) {

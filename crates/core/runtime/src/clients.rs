@@ -7,7 +7,7 @@ use quillmark_model::{GroupId, METADATA_GROUP, World};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 use quillmark_replica::{Input, redirect};
 use quillmark_transactions::{
-    Event as Managed, is_for_manager,
+    Event as Managed, is_for_coordinator,
     standing::{Unbegun, addressee},
 };
 
@@ -39,7 +39,7 @@ pub fn submit<I: Io>(
             refused.push((ticket, refusal.into()));
             return None;
         }
-        if !(is_for_manager(&request) || io.is_shut(group) && request.writes()) {
+        if !(is_for_coordinator(&request) || io.is_shut(group) && request.writes()) {
             return Some((group, request, ticket));
         }
         if let Some(group) = payments::checked_for_vacancy(io, group, &request) {
@@ -52,7 +52,7 @@ pub fn submit<I: Io>(
                 I::leave_untimed(&mut ticket);
                 candidates.push(Unbegun { group, request, ticket: Waiter::Client(ticket) });
             }
-            _ => io.manage(Managed::Request { group, request, ticket }),
+            _ => io.coordinate(Managed::Request { group, request, ticket }),
         }
         None
     });
@@ -102,7 +102,7 @@ pub(crate) fn is_withdrawn<I: Io>(waiter: &Waiter<I::Ticket>) -> bool {
     match waiter {
         Waiter::Client(ticket) => I::is_withdrawn(ticket),
         Waiter::Payment(it) => is_withdrawn::<I>(&it.ticket),
-        Waiter::Manager(_, caller) => caller.has_left(is_withdrawn::<I>),
+        Waiter::TransactionCoordinator(_, caller) => caller.has_left(is_withdrawn::<I>),
         Waiter::ControlPlane(_) | Waiter::Local(_) => false,
     }
 }
@@ -133,8 +133,8 @@ pub(crate) fn reply<I: Io>(io: &I, replies: impl IntoIterator<Item = (Waiter<I::
             io.tell(Event::MetadataReply { token, reply });
             None
         }
-        Waiter::Manager(token, _) => {
-            io.manage(Managed::Reply { token, reply });
+        Waiter::TransactionCoordinator(token, _) => {
+            io.coordinate(Managed::Reply { token, reply });
             None
         }
         Waiter::Local(take) => {

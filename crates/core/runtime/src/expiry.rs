@@ -10,7 +10,7 @@ mod schedule;
 
 pub use aging::due_aging;
 pub use permit::Permit;
-pub use quillmark_transactions::Held;
+pub use quillmark_transactions::Protected;
 pub use schedule::Schedule;
 
 use crate::Io;
@@ -38,9 +38,9 @@ fn due_here(io: &impl Io, view: &View) -> Option<Thresholds> {
     let plain = by_date.min(view.map().marks().aged_through(retention.keep_for())).0;
     let due = Thresholds { all: retention.expired_through, plain };
     let is_suspended = view.map().is_expiry_suspended();
-    (!is_suspended).then(|| short_of(io.budget().holds.held(now), due))
+    (!is_suspended).then(|| short_of(io.budget().protected_timestamps.held(now), due))
 }
 
-fn short_of(held: Held, due: Thresholds) -> Thresholds {
+fn short_of(held: Protected, due: Thresholds) -> Thresholds {
     held.after.map_or(due, |after| due.min(Thresholds { all: after, plain: after }))
 }

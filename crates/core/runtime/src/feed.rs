@@ -10,7 +10,7 @@ use quillmark_feed::{
     Call, Cursor, LeaderState, Poll, Question, Refused, ReplicaRole, ReplicaTerm, Report, Stream,
     Surroundings,
 };
-use quillmark_ledger::{Errand, Excerpt, Head, Stretch};
+use quillmark_ledger::{Excerpt, Head, HistoryRpc, TimeRange};
 use quillmark_model::{
     Applied, Data, GroupId, LogSummary, Moment, Position, ReplicaId, Urgency, World,
 };
@@ -18,8 +18,8 @@ use quillmark_proto::{FollowRequest, Refusal, group_of_hash};
 use quillmark_replica::{Replica, Role};
 use std::{ops::Range, time::Duration};
 
-/// How long a group has for an errand.
-pub const ERRAND_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a group has for a history RPC.
+pub const HISTORY_RPC_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A replica, as seen between its turns.
 pub struct ReplicaStatus {
@@ -123,7 +123,7 @@ pub fn report(
         .present_nodes()
         .filter(|&(node, incarnation)| io.frame_filter().admits(node, incarnation))
         .collect();
-    let (incarnation, (generation, roles, rest, news, news_through, has_more_news)) =
+    let (incarnation, (generation, roles, rest, recent, recent_through, has_more_recent)) =
         (io.incarnation(), Default::default());
     let mut report = Report {
         incarnation,
@@ -132,9 +132,9 @@ pub fn report(
         generation,
         roles,
         rest,
-        news,
-        news_through,
-        has_more_news,
+        recent,
+        recent_through,
+        has_more_recent,
     };
     let look = |group| {
         let (replica_role, is_lasting) = replica_status(group)
@@ -151,7 +151,7 @@ pub fn report(
         poll_state.gather(count, io.now());
         let due = poll_state.list(poll, |group| view.own_replica(group).is_some(), &mut report);
         report.roles.extend(due.into_iter().map(look));
-        poll_state.add_news(poll, io.budget().limits.news_bytes, &mut report);
+        poll_state.add_recent_changes(poll, io.budget().limits.recent_bytes, &mut report);
     } else if let Question::Close { groups, .. } = question {
         report.roles.extend(groups.iter().copied().filter(|&it| it < count).map(look));
     }
@@ -168,7 +168,7 @@ fn replica_role(
     let Some(LogSummary { last, latest, .. }) = log.filter(|_| peer_position <= term) else {
         return (ReplicaRole::Following(ReplicaTerm::of(id, term.max(peer_position))), true);
     };
-    let (mut lead, mut is_stored, mut is_settled) =
+    let (mut lead, mut is_stored, mut is_finalized) =
         (LeaderState { term, index: last.index, ..LeaderState::default() }, true, true);
     if last != Position::BOOTSTRAP {
         let stored = head().filter(|it| it.replica == id);
@@ -176,37 +176,43 @@ fn replica_role(
         else {
             return (ReplicaRole::Leading(lead), false);
         };
-        (lead.final_through, lead.last_change) = (head.final_through, head.extent.last_change);
-        (is_stored, is_settled) = (position == last, head.final_through == head.time);
+        (lead.final_through, lead.last_change) = (head.final_through, head.bounds.last_change);
+        (is_stored, is_finalized) = (position == last, head.final_through == head.time);
     }
     let others = latest.voters.iter().filter(|&&it| it != id).map(|&it| ReplicaTerm::of(it, term));
     let is_plain =
         [3, 5].contains(&latest.voters.len()) && latest.outgoing.is_empty() && latest.votes(id);
     // An entry of its own term shows that no earlier leader's can still commit.
-    if is_stored && is_settled && is_plain && last.term == term {
+    if is_stored && is_finalized && is_plain && last.term == term {
         lead.followers = others.collect();
     }
     (ReplicaRole::Leading(lead), is_stored)
 }
 
 /// Reads what this node has stored of a group's history, without a turn. May block.
-pub fn read(view: &View, data: &dyn Data, group: GroupId, stretch: &Stretch) -> Option<Excerpt> {
+pub fn read(
+    view: &View,
+    data: &dyn Data,
+    group: GroupId,
+    time_range: &TimeRange,
+) -> Option<Excerpt> {
     let replica = (group < view.map().groups()).then(|| view.own_replica(group))??;
-    stretch.read_stored(data, group, replica)
+    time_range.read_stored(data, group, replica)
 }
 
-/// Submits an errand here, once the node's ledger time has risen to `heard`.
-pub fn run_errand<I: Io>(
+/// Submits a history RPC here, once the node's ledger time has risen to `heard`.
+pub fn run_history_rpc<I: Io>(
     io: &I,
     group: GroupId,
-    errand: Errand,
+    history_rpc: HistoryRpc,
     heard: u64,
     waiter: Waiter<I::Ticket>,
 ) {
     if !time::accept(io, heard) {
         return reply(io, [(waiter, Refusal::busy(0).into())]);
     }
-    let mut request = errand.into_request();
-    request.deadline_unix_micros = time::for_deadlines(io).0 + ERRAND_TIMEOUT.as_micros() as u64;
+    let mut request = history_rpc.into_request();
+    request.deadline_unix_micros =
+        time::for_deadlines(io).0 + HISTORY_RPC_TIMEOUT.as_micros() as u64;
     submit_to_replicas(io, [(group, request, waiter)]);
 }

@@ -62,13 +62,14 @@ pub trait Io {
     /// Queues an event for the control plane.
     fn tell(&self, event: Event);
 
-    /// Queues an event for [the manager of transactions](crate::transactions). A process without one
-    /// must take no request that is for it.
-    fn manage(&self, _event: quillmark_transactions::Event<Waiter<Self::Ticket>>) {
+    /// Queues an event for [the transaction coordinator](crate::transactions). A process without
+    /// one must take no request that is for it.
+    fn coordinate(&self, _event: quillmark_transactions::Event<Waiter<Self::Ticket>>) {
         unreachable!("this process takes part in no transaction");
     }
 
-    /// What the node's threads share of standing prepares. Without it, every transaction goes to the manager.
+    /// What the node's threads share of standing prepares. Without it, every transaction goes to
+    /// the transaction coordinator.
     fn payments(&self) -> Option<&Payments<Self::Ticket>> {
         None
     }
@@ -76,7 +77,8 @@ pub trait Io {
     /// Notes that a client's request may wait for other groups, so that its delay says nothing about this node.
     fn leave_untimed(_ticket: &mut Self::Ticket) {}
 
-    /// Whether the manager wants to see every write to `group`. It is asked for each, and may lag.
+    /// Whether the transaction coordinator wants to see every write to `group`. It is asked for
+    /// each, and may lag.
     fn is_shut(&self, _group: GroupId) -> bool {
         false
     }

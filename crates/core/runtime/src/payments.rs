@@ -80,7 +80,8 @@ pub(crate) fn end<I: Io>(io: &I, ended: Vec<(Box<Pending<I>>, Reply)>) {
     carry_out(io, payments.holder.end(ended, &io.budget().clock));
 }
 
-/// The holder's share of a manager's turn. Returns its calls, and when it wants the next.
+/// The holder's share of a transaction coordinator's turn. Returns its calls, and when it wants the
+/// next.
 pub(crate) fn tend<I: Io>(
     io: &I,
     replies: Vec<(Token, Reply)>,
@@ -151,7 +152,7 @@ pub(crate) fn take_addressed<I: Io>(
             carry_out(io, with_context(io, |it| payments.holder.resume((id, pause), mark, it)));
             Answer::Ended
         }
-        (Some(Step::Sift(terms, groups)), _) => sift(io, terms, groups),
+        (Some(Step::FilterGroups(terms, groups)), _) => sift(io, terms, groups),
         _ => Answer::Absent,
     };
     reply(io, [(waiter, answer.at(0))]);
@@ -216,10 +217,10 @@ fn carry_out<I: Io>(io: &I, output: Output<Waiter<I::Ticket>>) {
         );
     }
     for Unbegun { group, request, ticket } in declined {
-        io.manage(Event::Request { group, request, ticket });
+        io.coordinate(Event::Request { group, request, ticket });
     }
     if needs_upkeep {
-        io.manage(Event::Wake);
+        io.coordinate(Event::Wake);
     }
 }
 

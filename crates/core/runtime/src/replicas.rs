@@ -61,7 +61,7 @@ pub fn flush<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         reply(io, effects.replies.drain(..));
     }
     if !effects.held.is_empty() || !effects.unfinished.is_empty() {
-        flush_for_manager(io, effects);
+        flush_for_coordinator(io, effects);
     }
     // Before the log, whose sync must find the drafts made or queued.
     if !effects.tasks.is_empty() {
@@ -90,10 +90,10 @@ fn grant_permits(io: &impl Io) {
 }
 
 #[inline(never)]
-fn flush_for_manager<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
+fn flush_for_coordinator<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
     for (group, request, ticket, reply) in effects.held.drain(..) {
-        io.manage(match ticket {
-            Waiter::Manager(token, _) => Managed::Reply { token, reply },
+        io.coordinate(match ticket {
+            Waiter::TransactionCoordinator(token, _) => Managed::Reply { token, reply },
             Waiter::Payment(paying) => {
                 payments::end(io, vec![(paying, reply)]);
                 continue;
@@ -102,7 +102,7 @@ fn flush_for_manager<I: Io>(io: &I, effects: &mut Effects<Waiter<I::Ticket>>) {
         });
     }
     for (group, unfinished, time) in effects.unfinished.drain(..) {
-        io.manage(Managed::Progress { group, unfinished, time });
+        io.coordinate(Managed::Progress { group, unfinished, time });
     }
 }
 

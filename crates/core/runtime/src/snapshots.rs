@@ -9,7 +9,7 @@ use crate::{
     export_check::{self, ExportRefusal, Recipient},
 };
 use quillmark_integrity::compat::adoption::is_adopted;
-use quillmark_ledger::{Adoption, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum};
 use quillmark_model::{
     Applied, CopyId, Data, Ending, GroupId, IncarnationStamp, NodeId, ReplicaId, World,
 };
@@ -33,7 +33,7 @@ pub struct Header {
     /// The sender's own record.
     pub applied: Applied,
     /// For a copy that is not adopted: what a second one was found to hold beyond its sums.
-    pub surplus: Option<Sums>,
+    pub surplus: Option<ContentChecksum>,
 }
 
 /// Says why an order can no longer be carried out with the copy that `applied` describes, if so.

@@ -1,4 +1,4 @@
-//! The turns of a node's manager of transactions, and where their actions go.
+//! The turns of a node's transaction coordinator, and where their actions go.
 
 use crate::{
     Io, Waiter,
@@ -13,16 +13,16 @@ use quillmark_model::{Disk, GroupId, LatestObserved, Moment, NodeId, ReplicaId, 
 use quillmark_proto::{Request, account_hash, limits::check_time};
 use quillmark_time::{Purpose, WallTime};
 use quillmark_transactions::{
-    Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Manager, Surroundings, Token,
-    TooFew, standing::Paying, time_for_cut,
+    Action, Event, KnownVoters, LONGEST_STEP, MAX_ASKED_GROUPS, Surroundings, Token, TooFew,
+    TransactionCoordinator, standing::Paying, time_for_cut,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-/// What only the manager needs from its process. No method may block.
-pub trait ManagerIo {
+/// What only the coordinator needs from its process. No method may block.
+pub trait CoordinatorIo {
     /// See [`Action::Call`]. The step is [`submit`](crate::submit)ted at the leader, and its reply
     /// comes back here as [`Event::Reply`].
     fn call(&mut self, group: GroupId, step: Request, token: Token, timeout: Duration);
@@ -34,11 +34,12 @@ pub trait ManagerIo {
     fn note_doubt(&mut self, group: GroupId, attempt: Attempt);
 }
 
-/// Has `manager` act on the events from [`Io::manage`]. Returns when it wants its next turn, if none comes first.
+/// Has `coordinator` act on the events from [`Io::coordinate`]. Returns when it wants its next
+/// turn, if none comes first.
 pub fn take_turn<I: Io>(
     io: &I,
-    own: &mut impl ManagerIo,
-    manager: &mut Manager<Waiter<I::Ticket>>,
+    own: &mut impl CoordinatorIo,
+    coordinator: &mut TransactionCoordinator<Waiter<I::Ticket>>,
     events: impl IntoIterator<Item = Event<Waiter<I::Ticket>>>,
 ) -> Option<Moment> {
     let view = io.view().expect("no request is taken before there is a map");
@@ -75,20 +76,22 @@ pub fn take_turn<I: Io>(
         }
         other => Some(other),
     });
-    let timer = manager.turn(events, &surroundings, &mut actions);
+    let timer = coordinator.turn(events, &surroundings, &mut actions);
     let (calls, holders_timer) = payments::tend(io, for_holder);
     calls.into_iter().for_each(|(group, step, token)| own.call(group, step, token, LONGEST_STEP));
     for action in actions {
         match action {
             Action::Submit { group, request, token, caller } => {
-                requests.push((group, request, Waiter::Manager(token, caller)))
+                requests.push((group, request, Waiter::TransactionCoordinator(token, caller)))
             }
             Action::Call { group, request, token, timeout } => {
                 own.call(group, request, token, timeout)
             }
-            Action::Pay { group, payment, token, caller } => {
-                concluded.push(Paying::new(group, *payment, Waiter::Manager(token, caller)))
-            }
+            Action::Pay { group, payment, token, caller } => concluded.push(Paying::new(
+                group,
+                *payment,
+                Waiter::TransactionCoordinator(token, caller),
+            )),
             Action::Reply(waiter, it) => replies.push((waiter, it)),
             Action::Shut(group, is_shut) => own.set_shut(group, is_shut),
             Action::Doubt(group, attempt) => own.note_doubt(group, attempt),

@@ -11,8 +11,8 @@ pub enum Waiter<T> {
     Client(T),
     /// The control plane, using the metadata group.
     ControlPlane(u64),
-    /// The manager of transactions, and whoever may yet cancel the request.
-    Manager(Token, Caller<Waiter<T>>),
+    /// The transaction coordinator, and whoever may yet cancel the request.
+    TransactionCoordinator(Token, Caller<Waiter<T>>),
     /// A client or a coordinator whose payment is under standing prepares.
     Payment(Box<Paying<Waiter<T>>>),
     /// Some other part of the node. This must not block.

@@ -1,9 +1,10 @@
-//! Whoever waits for a request that a manager has taken.
+//! Whoever waits for a request that a coordinator has taken.
 
 use std::sync::{Arc, Mutex};
 
-/// A ticket, until it is answered. The manager answers it, and a clone goes along with whatever would start
-/// the request. So the replica sees a cancellation up to the moment at which it proposes.
+/// A ticket, until it is answered. The coordinator answers it, and a clone goes along with whatever
+/// would start the request. So the replica sees a cancellation up to the moment at which it
+/// proposes.
 #[derive(Debug)]
 pub struct Caller<T>(Option<Arc<Mutex<Option<T>>>>);
 

@@ -1,6 +1,6 @@
-//! What goes into a manager's turn, and what comes out.
+//! What goes into a coordinator's turn, and what comes out.
 
-use crate::{Caller, paces::Paces};
+use crate::{Caller, vote_latency::VoteLatencies};
 use bytes::Bytes;
 use quillmark_ledger::{Attempt, Payment, Reconcile, Step, Unfinished};
 use quillmark_model::{GroupId, Moment, NodeId};
@@ -19,10 +19,11 @@ pub(crate) const LONGEST_WAIT: Duration = Duration::from_micros(DEADLINE_AHEAD_M
 /// A client is told this long before its deadline that its request has not run, so that it still hears.
 const LAST_WORD: Duration = Duration::from_millis(300);
 
-/// Something for a manager to act on. Each ticket comes out exactly once, with a reply.
+/// Something for a coordinator to act on. Each ticket comes out exactly once, with a reply.
 #[allow(missing_docs)]
 pub enum Event<T> {
-    /// A valid request that [is for it](crate::is_for_manager), or a write to a group that is [shut](Action::Shut).
+    /// A valid request that [is for it](crate::is_for_coordinator), or a write to a group that is
+    /// [shut](Action::Shut).
     Request { group: GroupId, request: Request, ticket: T },
     /// Any other request, which a replica has found an intent to be in the way of.
     Held { group: GroupId, request: Request, ticket: T },
@@ -34,27 +35,28 @@ pub enum Event<T> {
     Wake,
 }
 
-/// What a manager asks for.
+/// What a coordinator asks for.
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Action<T> {
     /// Put a request in the mailbox of this node's own replica, once. That must not start it if its `caller` has left.
     Submit { group: GroupId, request: Request, token: Token, caller: Caller<T> },
-    /// Have a step reach the manager of the node that leads `group`, which may be this one. It may be sent any
-    /// number of times. Exactly one reply must come of that, if need be `OUTCOME_UNKNOWN` after `timeout`.
-    /// Its account need not be in that group, and its receiver gives it a deadline.
+    /// Have a step reach the coordinator of the node that leads `group`, which may be this one. It
+    /// may be sent any number of times. Exactly one reply must come of that, if need be
+    /// `OUTCOME_UNKNOWN` after `timeout`. Its account need not be in that group, and its receiver
+    /// gives it a deadline.
     Call { group: GroupId, request: Request, token: Token, timeout: Duration },
     /// Give this to the node's [`Holder`](crate::standing::Holder::conclude). It ends as a `Submit` does.
     Pay { group: GroupId, payment: Box<Payment>, token: Token, caller: Caller<T> },
     /// Answer a request.
     Reply(T, Reply),
-    /// Sets whether all writes to a group must come to the manager.
+    /// Sets whether all writes to a group must come to the coordinator.
     Shut(GroupId, bool),
     /// No group can tell how this intent of a revived group ended, so an operator must end it. It is repeated.
     Doubt(GroupId, Attempt),
 }
 
-/// Names a request that a manager has made.
+/// Names a request that a coordinator has made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token {
     pub(crate) owner: u64,
@@ -62,20 +64,21 @@ pub struct Token {
 }
 
 impl Token {
-    /// No manager's has it.
+    /// No coordinator's has it.
     const HOLDERS_PART: u8 = u8::MAX;
 
     pub(crate) fn for_holder(owner: u64) -> Token {
         Token { owner, part: Token::HOLDERS_PART }
     }
 
-    /// Whether its reply is for [`Holder::tend`](crate::standing::Holder::tend), and not for the manager.
+    /// Whether its reply is for [`Holder::tend`](crate::standing::Holder::tend), and not for the
+    /// coordinator.
     pub fn is_for_holder(self) -> bool {
         self.part == Token::HOLDERS_PART
     }
 }
 
-/// Everything outside a manager, for the length of one turn.
+/// Everything outside a coordinator, for the length of one turn.
 #[allow(missing_docs)]
 pub struct Surroundings<'a, T> {
     pub now: Moment,
@@ -102,12 +105,12 @@ pub struct Surroundings<'a, T> {
     pub is_withdrawn: fn(&T) -> bool,
 }
 
-/// What the parts of a manager share during a turn.
+/// What the parts of a coordinator share during a turn.
 pub(crate) struct Turn<'a, T> {
     pub(crate) outside: &'a Surroundings<'a, T>,
     pub(crate) actions: &'a mut Vec<Action<T>>,
     pub(crate) last_owner: &'a mut u64,
-    pub(crate) paces: &'a mut Paces,
+    pub(crate) vote_latencies: &'a mut VoteLatencies,
     /// [`LATE_AFTER`], for votes.
     pub(crate) patience: Duration,
     /// Whether there is room for more tasks that wait for late groups.
@@ -144,7 +147,7 @@ impl<T> Turn<'_, T> {
 
     pub(crate) fn call(&mut self, group: GroupId, step: &Step, token: Token) {
         let timeout = match step {
-            Step::Forget(_) | Step::Look { .. } | Step::Release(_) => STEP_TIMEOUT,
+            Step::Forget(_) | Step::Read { .. } | Step::Release(_) => STEP_TIMEOUT,
             _ => LONGEST_STEP,
         };
         self.call_for(timeout, group, step, token);
@@ -174,7 +177,7 @@ impl<T> Turn<'_, T> {
 /// The accounts whose keys a step needs, in its own group.
 pub(crate) fn accounts_of(step: &Step) -> Vec<Bytes> {
     match step {
-        Step::Look { legs, .. } | Step::LookAgain { legs, .. } => {
+        Step::Read { legs, .. } | Step::ReadAgain { legs, .. } => {
             legs.legs.iter().map(|leg| leg.account.clone()).collect()
         }
         Step::Survey(account) => vec![account.clone()],

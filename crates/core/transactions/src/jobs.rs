@@ -1,4 +1,4 @@
-//! The tasks that a manager has under way, and their bounds.
+//! The tasks that a coordinator has under way, and their bounds.
 
 use crate::{
     tasks::Task,
@@ -14,7 +14,7 @@ use std::{collections::hash_map::Entry, time::Duration};
 
 /// Roughly what a task takes beside its request.
 const TASK_BYTES: usize = 1 << 10;
-/// Clients are refused once a node's tasks take this much. Leftovers may take as much again.
+/// Clients are refused once a node's tasks take this much. Orphans may take as much again.
 const MAX_BYTES: usize = 16 << 20;
 /// Or once those that wait for one of their groups do. So a group that is slow or dead leaves room for the others.
 const MAX_GROUP_BYTES: usize = MAX_BYTES / 4;
@@ -86,7 +86,7 @@ impl<T> Jobs<T> {
             .or_else(|| (self.bytes >= MAX_BYTES).then(overloaded))
     }
 
-    /// Whether a leftover needs a task, and can have one.
+    /// Whether an orphan needs a task, and can have one.
     pub(crate) fn wants(&self, group: GroupId, attempt: Attempt) -> bool {
         !self.in_hand.contains_key(&(group, attempt)) && self.bytes < 2 * MAX_BYTES
     }
@@ -111,7 +111,8 @@ impl<T> Jobs<T> {
     #[cold]
     pub(crate) fn admit_failure(&mut self, owner: u64, failure: Reply) -> Reply {
         let bytes = failure.encoded_len();
-        if let Some(Job { task: Task::Coordination(_), weight, .. }) = self.by_owner.get_mut(&owner)
+        if let Some(Job { task: Task::TwoPhaseCommit(_), weight, .. }) =
+            self.by_owner.get_mut(&owner)
             && bytes > TASK_BYTES
             && weight.failure_bytes == 0
         {
@@ -158,7 +159,7 @@ impl<T> Jobs<T> {
         let Job { task, weight, .. } = self.by_owner.get_mut(&owner).expect("it is under way");
         let (bytes, mut left) = (TASK_BYTES + weight.request_bytes, Groups::new());
         let changed = std::mem::replace(&mut weight.counted, awaited) ^ awaited;
-        let has_windows = matches!(task, Task::Coordination(_));
+        let has_windows = matches!(task, Task::TwoPhaseCommit(_));
         for (place, &group) in
             weight.groups.iter().enumerate().filter(|it| changed >> it.0 & 1 == 1)
         {

@@ -1,7 +1,9 @@
-//! A time for a cut, which no write that was answered earlier exceeds.
+//! Chooses the timestamp of a consistent snapshot (a cut), which no write that was answered earlier
+//! exceeds.
 //!
-//! A majority of a group's voters holds each committed entry, and their nodes have heard its time. So the answers
-//! are enough if, in every group, they include a majority of each set of voters that may have committed anything last.
+//! A majority of a group's voters holds each committed entry, and their nodes have observed its
+//! time. So the nodes' answers are enough if, in every group, they include a majority of each set
+//! of voters that may have committed the last entry.
 
 use quillmark_model::{Assignment, GroupId, LatestObserved, MapVersion, ReplicaId};
 use quillmark_proto::Voters;

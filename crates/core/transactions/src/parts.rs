@@ -41,16 +41,20 @@ impl Part {
         Transact { legs, memo: whole.memo.clone(), caller: whole.caller.clone() }
     }
 
-    /// Its share of the home's `work`, which has `all` these parts, with its [witnesses](Work::witnesses).
+    /// Its share of the home's `work`, which has `all` these parts, with its [lookup
+    /// accounts](Work::lookup_accounts).
     pub(crate) fn share_of(&self, work: &Work, all: &[Part]) -> Work {
         let mut share =
             Work { transact: self.cut_from(&work.transact).into(), own: u16::MAX, ..*work };
         let (legs, others) = (&work.transact.legs, all.iter().filter(|it| it.group != self.group));
-        let witnesses =
+        let lookup_accounts =
             others.filter_map(|it| it.legs.iter().copied().find(|&place| legs[place].writes()));
-        if !witnesses.clone().eq([0]) {
+        if !lookup_accounts.clone().eq([0]) {
             share.own = (1 << self.legs.len()) - 1;
-            share.transact.legs.extend(witnesses.map(|it| Leg::new(legs[it].account.clone(), [])));
+            share
+                .transact
+                .legs
+                .extend(lookup_accounts.map(|it| Leg::new(legs[it].account.clone(), [])));
         }
         share
     }

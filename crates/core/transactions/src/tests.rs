@@ -1,7 +1,7 @@
 mod large_failures;
 mod large_reads;
 
-use crate::{Action, Event, Manager, Surroundings, Thrift, time_for_cut};
+use crate::{Action, Event, LastAgentPolicy, Surroundings, TransactionCoordinator, time_for_cut};
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Assignment, LatestObserved, Moment, ReplicaId};
 use quillmark_proto::{
@@ -11,26 +11,33 @@ use quillmark_proto::{
 const CANCELLED: u32 = u32::MAX;
 const DEADLINE: u64 = 2_000_000;
 
-fn turn(manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
-    turn_at(Moment(0), manager, events)
+fn turn(
+    coordinator: &mut TransactionCoordinator<u32>,
+    events: Vec<Event<u32>>,
+) -> Vec<Action<u32>> {
+    turn_at(Moment(0), coordinator, events)
 }
 
-fn turn_at(now: Moment, manager: &mut Manager<u32>, events: Vec<Event<u32>>) -> Vec<Action<u32>> {
-    turn_on((now, 0), manager, events)
+fn turn_at(
+    now: Moment,
+    coordinator: &mut TransactionCoordinator<u32>,
+    events: Vec<Event<u32>>,
+) -> Vec<Action<u32>> {
+    turn_on((now, 0), coordinator, events)
 }
 
 fn turn_on(
     time: (Moment, u64),
-    manager: &mut Manager<u32>,
+    coordinator: &mut TransactionCoordinator<u32>,
     events: Vec<Event<u32>>,
 ) -> Vec<Action<u32>> {
-    turn_amid(&|_| false, time, manager, events)
+    turn_amid(&|_| false, time, coordinator, events)
 }
 
 fn turn_amid(
     is_stopped: &dyn Fn(u64) -> bool,
     (now, unix_micros): (Moment, u64),
-    manager: &mut Manager<u32>,
+    coordinator: &mut TransactionCoordinator<u32>,
     events: Vec<Event<u32>>,
 ) -> Vec<Action<u32>> {
     let (clock, mut actions) = (&quillmark_time::LedgerClock::default(), Vec::new());
@@ -49,7 +56,7 @@ fn turn_amid(
         covered: &|_, _| 0,
         is_withdrawn,
     };
-    manager.turn(events, &outside, &mut actions);
+    coordinator.turn(events, &outside, &mut actions);
     actions
 }
 
@@ -70,9 +77,9 @@ fn payment_to(payee: String, bytes: usize, ticket: u32) -> Event<u32> {
 
 #[test]
 fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended() {
-    let (mut manager, mut replies, mut refused) =
-        (Manager::new(1, Thrift::default()), Vec::new(), Vec::new());
-    for action in turn(&mut manager, (0..300).map(payment).collect()) {
+    let (mut coordinator, mut replies, mut refused) =
+        (TransactionCoordinator::new(1, LastAgentPolicy::default()), Vec::new(), Vec::new());
+    for action in turn(&mut coordinator, (0..300).map(payment).collect()) {
         match action {
             Action::Submit { token, .. } | Action::Call { token, .. } => {
                 replies.push(Event::Reply { token, reply: Refusal::unanswered(true, "").into() })
@@ -86,9 +93,9 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
     }
     // Each counts for 65 KiB and a little, of 16 MiB.
     assert_eq!(refused, (252..300).map(|ticket| (ticket, Reason::Busy)).collect::<Vec<_>>());
-    assert_eq!(turn(&mut manager, replies).len(), 252);
-    assert!(manager.is_idle());
-    let actions = turn(&mut manager, vec![payment(299)]);
+    assert_eq!(turn(&mut coordinator, replies).len(), 252);
+    assert!(coordinator.is_idle());
+    let actions = turn(&mut coordinator, vec![payment(299)]);
     assert!(matches!(actions[..], [Action::Call { .. }, Action::Submit { .. }]));
 }
 
@@ -96,27 +103,28 @@ fn a_node_refuses_payments_beyond_its_bound_and_takes_more_once_some_have_ended(
 fn payments_that_wait_for_one_group_leave_room_for_others() {
     let events =
         (0..300).map(|ticket| payment_to("silent".into(), 32 << 10, ticket)).chain([payment(300)]);
-    let refused = turn(&mut Manager::new(1, Thrift::default()), events.collect())
-        .into_iter()
-        .filter_map(|it| match it {
-            Action::Reply(ticket, _) => Some(ticket),
-            _ => None,
-        });
+    let refused =
+        turn(&mut TransactionCoordinator::new(1, LastAgentPolicy::default()), events.collect())
+            .into_iter()
+            .filter_map(|it| match it {
+                Action::Reply(ticket, _) => Some(ticket),
+                _ => None,
+            });
     assert_eq!(Vec::from_iter(refused), Vec::from_iter(63..300));
 }
 
 #[test]
 fn payments_beyond_a_groups_window_wait_unbegun_until_one_ends_or_their_time_is_up() {
-    let manager = &mut Manager::new(1, Thrift { tasks: 0, sharers: 0 });
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy { tasks: 0, sharers: 0 });
     let begun =
-        turn(manager, (0..100).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
+        turn(coordinator, (0..100).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
     let (64, Some(&Action::Call { token, .. })) = (begun.len(), begun.first()) else {
         panic!("{begun:?}")
     };
     let reply = Refusal::held(true).into();
-    let next = turn(manager, vec![Event::Reply { token, reply }]);
+    let next = turn(coordinator, vec![Event::Reply { token, reply }]);
     assert!(matches!(next[..], [Action::Reply(0, _), Action::Call { .. }]), "{next:?}");
-    let refused = turn_at(Moment(1_000_000), manager, Vec::new());
+    let refused = turn_at(Moment(1_000_000), coordinator, Vec::new());
     let is_busy = |it: &Action<u32>| matches!(it, Action::Reply(65.., it) if it.refusal().unwrap().reason() == Reason::Busy);
     assert!(refused.len() == 35 && refused.iter().all(is_busy), "{refused:?}");
 }
@@ -132,19 +140,19 @@ fn refusals(actions: Vec<Action<u32>>) -> Vec<(u32, Reason)> {
 
 #[test]
 fn a_payment_whose_groups_are_silent_is_answered_at_its_deadline_and_only_once() {
-    let thrifty = Thrift { tasks: 0, sharers: 0 };
-    for (thrift, reason) in
-        [(Thrift::default(), Reason::OutcomeUnknown), (thrifty, Reason::Expired)]
+    let last_agent = LastAgentPolicy { tasks: 0, sharers: 0 };
+    for (last_agent, reason) in
+        [(LastAgentPolicy::default(), Reason::OutcomeUnknown), (last_agent, Reason::Expired)]
     {
-        let manager = &mut Manager::new(1, thrift);
-        let Action::Call { token, .. } = turn(manager, vec![payment(7)])[0] else { panic!() };
-        assert_eq!(refusals(turn_on((Moment(100_000), 0), manager, Vec::new())), []);
+        let coordinator = &mut TransactionCoordinator::new(1, last_agent);
+        let Action::Call { token, .. } = turn(coordinator, vec![payment(7)])[0] else { panic!() };
+        assert_eq!(refusals(turn_on((Moment(100_000), 0), coordinator, Vec::new())), []);
         assert_eq!(
-            refusals(turn_on((Moment(200_000), DEADLINE), manager, Vec::new())),
+            refusals(turn_on((Moment(200_000), DEADLINE), coordinator, Vec::new())),
             [(7, reason)]
         );
         let vote = Event::Reply { token, reply: Answer::Vote(5).at(5) };
-        let late = turn_on((Moment(300_000), DEADLINE), manager, vec![vote]);
+        let late = turn_on((Moment(300_000), DEADLINE), coordinator, vec![vote]);
         let steps = late.iter().map(|action| match action {
             Action::Call { request, .. } => Step::of(request).unwrap(),
             other => panic!("{other:?}"),
@@ -156,10 +164,10 @@ fn a_payment_whose_groups_are_silent_is_answered_at_its_deadline_and_only_once()
 
 #[test]
 fn a_payment_that_waits_for_a_window_is_busy_once_it_could_not_end_in_time() {
-    let manager = &mut Manager::new(1, Thrift::default());
-    turn(manager, (0..65).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
+    turn(coordinator, (0..65).map(|ticket| payment_to("slow".into(), 1, ticket)).collect());
     let mut with_left =
-        |now, left| refusals(turn_on((Moment(now), DEADLINE - left), manager, Vec::new()));
+        |now, left| refusals(turn_on((Moment(now), DEADLINE - left), coordinator, Vec::new()));
     assert_eq!(with_left(50_000, 900_000), []);
     assert_eq!(with_left(100_000, 100_000), [(64, Reason::Busy)]);
 }
@@ -169,7 +177,10 @@ fn nothing_is_begun_for_a_caller_that_has_cancelled() {
     let request =
         Request { ops: vec![Op::delete("key")], deadline_unix_micros: 99, ..<_>::default() };
     let write = Event::Request { group: 0, request, ticket: CANCELLED };
-    let actions = turn(&mut Manager::new(1, Thrift::default()), vec![payment(CANCELLED), write]);
+    let actions = turn(
+        &mut TransactionCoordinator::new(1, LastAgentPolicy::default()),
+        vec![payment(CANCELLED), write],
+    );
     let [Action::Reply(_, reply), Action::Submit { caller, .. }] = &actions[..] else {
         panic!("{actions:?}")
     };
@@ -215,40 +226,40 @@ fn reads_that_could_find_much_take_turns_and_one_that_cannot_fit_is_invalid_afte
     let value = OpResult { value: Some(vec![0; 64 << 10].into()), ..OpResult::default() };
     let legs = vec![LegResult { results: vec![value; 15], time: 1 }];
     let found = Reply::done(OpResult { legs, ..OpResult::default() }, 1);
-    let manager = &mut Manager::new(1, Thrift::default());
-    let mut actions = turn(manager, (0..3).map(wide_read).collect());
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
+    let mut actions = turn(coordinator, (0..3).map(wide_read).collect());
     for ticket in 0..3 {
         assert_eq!(actions.len(), 16, "only one pass may be under way");
         let replies = actions.iter().map(|action| match action {
             &Action::Call { token, .. } => Event::Reply { token, reply: found.clone() },
             other => panic!("{other:?}"),
         });
-        actions = turn(manager, replies.collect());
+        actions = turn(coordinator, replies.collect());
         assert_eq!(refusals(vec![actions.remove(0)]), [(ticket, Reason::Invalid)]);
     }
-    assert!(manager.is_idle());
+    assert!(coordinator.is_idle());
 }
 
 #[test]
 fn reads_that_wait_for_late_groups_give_up_their_turns_and_are_bounded_too() {
-    let manager = &mut Manager::new(1, Thrift::default());
-    turn(manager, (0..2).map(wide_read).collect());
-    assert_eq!(turn_at(Moment(500_000), manager, Vec::new()).len(), 16);
-    assert_eq!(refusals(turn_at(Moment(1_000_000), manager, Vec::new())), [(1, Reason::Busy)]);
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
+    turn(coordinator, (0..2).map(wide_read).collect());
+    assert_eq!(turn_at(Moment(500_000), coordinator, Vec::new()).len(), 16);
+    assert_eq!(refusals(turn_at(Moment(1_000_000), coordinator, Vec::new())), [(1, Reason::Busy)]);
 }
 
 #[test]
 fn a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes_are_held_back() {
     use quillmark_proto::{OpResult, Reply};
-    let manager = &mut Manager::new(1, Thrift::default());
-    let mut actions = turn(manager, vec![wide_read(0)]);
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
+    let mut actions = turn(coordinator, vec![wide_read(0)]);
     for version in 1..=10 {
         let replies = actions.iter().filter_map(|action| {
             let &Action::Call { token, .. } = action else { return None };
             let reply = Reply { version, ..Reply::done(OpResult::default(), version) };
             Some(Event::Reply { token, reply })
         });
-        actions = turn_at(Moment(version * 100_000), manager, replies.collect());
+        actions = turn_at(Moment(version * 100_000), coordinator, replies.collect());
     }
     let releases = |it: &Action<u32>| matches!(it, Action::Call { request, .. } if matches!(Step::of(request), Some(Step::Release(_))));
     let (released, rest): (Vec<_>, _) = actions.into_iter().partition(releases);
@@ -257,43 +268,46 @@ fn a_read_gives_up_and_opens_its_gates_if_a_group_goes_on_changing_though_writes
 
 #[test]
 fn reads_that_need_a_stopped_group_do_not_queue_ahead_of_others() {
-    let (manager, reads) = (&mut Manager::new(1, Thrift::default()), (0..3).map(wide_read));
-    let mut actions = turn_amid(&|_| true, (Moment(0), 0), manager, reads.collect());
+    let (coordinator, reads) =
+        (&mut TransactionCoordinator::new(1, LastAgentPolicy::default()), (0..3).map(wide_read));
+    let mut actions = turn_amid(&|_| true, (Moment(0), 0), coordinator, reads.collect());
     actions.retain(|it| !matches!(it, Action::Call { .. }));
     assert_eq!(refusals(actions), [(1, Reason::Busy), (2, Reason::Busy)]);
 }
 
 #[test]
 fn a_request_that_an_intent_holds_until_its_deadline_is_busy() {
-    let manager = &mut Manager::new(1, Thrift::default());
+    let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
     let request = Request { ops: vec![Op::get("key")], deadline_unix_micros: 99, ..<_>::default() };
     let held = Event::Held { group: 0, request, ticket: 7 };
-    let [Action::Submit { token, .. }] = turn(manager, vec![held])[..] else { panic!() };
+    let [Action::Submit { token, .. }] = turn(coordinator, vec![held])[..] else { panic!() };
     let reply = Refusal::new(Reason::Expired, "").into();
-    let answered = turn_on((Moment(99), 99), manager, vec![Event::Reply { token, reply }]);
+    let answered = turn_on((Moment(99), 99), coordinator, vec![Event::Reply { token, reply }]);
     assert_eq!(refusals(answered), [(7, Reason::Busy)]);
 }
 
 #[test]
 fn a_late_failure_answers_a_payment_but_a_retraction_alone_does_not() {
     for is_late in [true, false] {
-        let manager = &mut Manager::new(1, Thrift::default());
+        let coordinator = &mut TransactionCoordinator::new(1, LastAgentPolicy::default());
         let [Action::Call { token: away, .. }, Action::Submit { token, .. }] =
-            turn(manager, vec![payment(7)])[..]
+            turn(coordinator, vec![payment(7)])[..]
         else {
             panic!()
         };
-        turn(manager, vec![Event::Reply { token, reply: Answer::Vote(5).at(5) }]);
+        turn(coordinator, vec![Event::Reply { token, reply: Answer::Vote(5).at(5) }]);
         let now = Moment(600_000);
-        let [Action::Call { token, .. }] = turn_at(now, manager, Vec::new())[..] else { panic!() };
+        let [Action::Call { token, .. }] = turn_at(now, coordinator, Vec::new())[..] else {
+            panic!()
+        };
         let ended = || Event::Reply { token, reply: Answer::Ended.at(6) };
         let failure = Reply { outcome: Some(Outcome::Aborted(<_>::default())), ..<_>::default() };
-        turn_at(now, manager, vec![Event::Reply { token: away, reply: failure }, ended()]);
+        turn_at(now, coordinator, vec![Event::Reply { token: away, reply: failure }, ended()]);
         if is_late {
-            let answered = turn_on((Moment(DEADLINE), DEADLINE), manager, Vec::new());
+            let answered = turn_on((Moment(DEADLINE), DEADLINE), coordinator, Vec::new());
             assert_eq!(refusals(answered), [(7, Reason::OutcomeUnknown)]);
         } else {
-            let [Action::Reply(7, reply)] = &turn_at(now, manager, vec![ended()])[..] else {
+            let [Action::Reply(7, reply)] = &turn_at(now, coordinator, vec![ended()])[..] else {
                 panic!()
             };
             assert!(matches!(reply.outcome, Some(Outcome::Aborted(_))));

@@ -1,7 +1,9 @@
-//! How many transactions this node may have waiting for the answers of one group. Others wait their turn, unbegun.
+//! A concurrency limit for each group: how many of this node's transactions may await that group's
+//! answers. Others wait their turn before they begin.
 //!
-//! One that is begun and then given up has cost every group its entries, for nothing. If a group's queue grew beyond
-//! the timeout for votes, that would be all of them. So a window follows what its group gets done.
+//! A transaction that is begun and then given up has cost every group its entries, for nothing. If
+//! a group's queue grew beyond the timeout for votes, that would happen to all of them. So a
+//! group's limit, its *window*, follows what the group gets done.
 
 use crate::{interface::Turn, timers::Timers};
 use quillmark_model::{GroupId, Moment};

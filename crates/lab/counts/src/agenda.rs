@@ -1,6 +1,6 @@
 //! What is to happen, and when, in virtual time.
 
-use crate::manager::Ticket;
+use crate::coordinator::Ticket;
 use quillmark_model::{Envelope, GroupId, IncarnationStamp, NodeId};
 use quillmark_proto::{Reply, Request};
 use quillmark_transactions::Token;
@@ -18,7 +18,7 @@ pub(crate) enum Step {
     Turn(GroupId),
     Apply(GroupId),
     EndSync,
-    /// It is skipped if the manager has had its turn for another reason.
+    /// It is skipped if the transaction coordinator has had its turn for another reason.
     Manage,
     /// A step of a transaction arrives at its group's leader.
     Call(GroupId, Box<Request>, Ticket),

@@ -2,7 +2,7 @@
 
 use crate::{
     agenda::{Micros, Step},
-    manager::Ticket,
+    coordinator::Ticket,
     node::{Node, Waiter, wait_for},
 };
 use quillmark_control::{Event, FrameFilter, View};
@@ -66,12 +66,12 @@ impl Io for Node {
         }
     }
 
-    fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
-        self.tell_manager(event);
+    fn coordinate(&self, event: quillmark_transactions::Event<Waiter>) {
+        self.tell_coordinator(event);
     }
 
     fn payments(&self) -> Option<&Payments<Ticket>> {
-        Some(&self.manager.payments)
+        Some(&self.coordinator.payments)
     }
 
     fn post(&self, mail: impl IntoIterator<Item = Mail<Input<Waiter>>>) -> u64 {

@@ -5,9 +5,9 @@
 //! allocations and instructions. So are the gateway and the control plane.
 
 mod agenda;
+mod coordinator;
 mod io;
 mod load;
-mod manager;
 mod node;
 mod store;
 
@@ -50,8 +50,8 @@ pub struct Counts {
     pub log_writes: u64,
     /// Gets and scans of the store, whether or not a real one would have them in memory.
     pub store_reads: u64,
-    /// Turns of the managers of transactions.
-    pub manager_turns: u64,
+    /// Turns of the transaction coordinators.
+    pub coordinator_turns: u64,
     /// Steps that those sent to leaders. Each has an answer too.
     pub calls: u64,
 }
@@ -81,7 +81,7 @@ impl Counts {
             ("messages", self.messages),
             ("log writes", self.log_writes),
             ("store reads", self.store_reads),
-            ("turns of managers", self.manager_turns),
+            ("turns of managers", self.coordinator_turns),
             ("calls", self.calls),
         ];
         totals.map(|(name, total)| (name, total as f64 / self.writes as f64))

@@ -3,7 +3,7 @@
 use crate::{
     GROUPS, Shared,
     agenda::{Micros, Step},
-    manager::{ManagerSeat, Ticket},
+    coordinator::{CoordinatorSeat, Ticket},
     store::Store,
 };
 use quillmark_model::{GroupId, NodeId, Stored, World};
@@ -22,7 +22,7 @@ pub(crate) struct Node {
     pub(crate) budget: Budget,
     pub(crate) store: Store,
     pub(crate) seats: Vec<Seat>,
-    pub(crate) manager: ManagerSeat,
+    pub(crate) coordinator: CoordinatorSeat,
     /// Those who wait for the sync that is under way.
     pub(crate) unsynced: RefCell<Vec<AfterSync>>,
     /// Reused from turn to turn, as a worker's are.
@@ -63,7 +63,7 @@ impl Node {
             tasks: RefCell::default(),
         };
         let node = Node {
-            manager: ManagerSeat::new(founder.view.node()),
+            coordinator: CoordinatorSeat::new(founder.view.node()),
             founder,
             budget: Budget::new(Limits::default()),
             store: Store::new(shared.clone()),
@@ -94,9 +94,11 @@ impl Node {
     pub(crate) fn take(&self, step: Step) {
         match step {
             Step::Turn(group) => self.take_turn(group),
-            Step::Manage => self.run_manager(),
+            Step::Manage => self.run_coordinator(),
             Step::Call(group, step, ticket) => self.submit(group, *step, ticket),
-            Step::Answer(token, reply) => self.tell_manager(Event::Reply { token, reply: *reply }),
+            Step::Answer(token, reply) => {
+                self.tell_coordinator(Event::Reply { token, reply: *reply })
+            }
             Step::Apply(group) => self.apply(group),
             Step::EndSync => runtime::synced(self, &mut self.unsynced.take()),
             Step::Receive(from, stamp, messages) => {

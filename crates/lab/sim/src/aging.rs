@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::EPOCH,
 };
-use quillmark_ledger::{Extent, Head};
+use quillmark_ledger::{Head, HistoryBounds};
 use quillmark_model::{Data, NodeId};
 use quillmark_placement::Change;
 use quillmark_runtime::expiry::is_hold_taken;
@@ -42,7 +42,7 @@ impl Simulation {
         for other in self.nodes() {
             if let Some(disk) = self.disk_that_answers(node, other) {
                 let (now, _) = self.clocks(other);
-                self.process(other).budget.holds.renew(after, now);
+                self.process(other).budget.protected_timestamps.renew(after, now);
                 disks.push(disk);
             }
         }
@@ -63,8 +63,8 @@ impl Simulation {
     }
 
     /// That of each copy on `node`.
-    pub(crate) fn extents_on(&self, node: NodeId) -> impl Iterator<Item = Extent> {
+    pub(crate) fn extents_on(&self, node: NodeId) -> impl Iterator<Item = HistoryBounds> {
         let head = move |group| Head::of(&self.running(node)?.data.applied(group)?);
-        (0..self.scenario.groups).filter_map(head).map(|it| it.extent)
+        (0..self.scenario.groups).filter_map(head).map(|it| it.bounds)
     }
 }

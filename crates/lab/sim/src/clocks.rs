@@ -90,7 +90,7 @@ impl Simulation {
                 if let Command::Writes(batch) = entry.command
                     && batch.requests.iter().any(|it| !it.ends_work())
                 {
-                    self.oracle.ledger_time.check_date(node, entry.heading.time, truth);
+                    self.oracle.ledger_time.check_date(node, entry.header.time, truth);
                 }
             }
         }

@@ -6,7 +6,7 @@ use crate::{
     world::{CallId, Caller, Consumer, Event, Process, Running},
 };
 use quillmark_feed::{Answer, Refused, Stream};
-use quillmark_ledger::{Errand, Expiry, Thresholds};
+use quillmark_ledger::{Expiry, HistoryRpc, Thresholds};
 use quillmark_model::{GroupId, NodeId, ReplicaId, World};
 use quillmark_placement::Change;
 use quillmark_proto::{FollowRequest, follow_request::Start, group_of_hash};
@@ -82,15 +82,15 @@ impl Simulation {
         for group in 0..self.scenario.groups {
             let node = self.guess_leader(group);
             if self.is_awake(node) && !self.is_ghost(node) {
-                let errand = Errand::Expire(Expiry::through(Thresholds { all, plain }));
-                self.run_errand(node, (group, errand, 0), Caller::Expiry(group));
+                let history_rpc = HistoryRpc::Expire(Expiry::through(Thresholds { all, plain }));
+                self.run_history_rpc(node, (group, history_rpc, 0), Caller::Expiry(group));
             }
         }
     }
 
     pub(crate) fn go_on_expiring(&mut self, node: NodeId, group: GroupId, answer: Answer) {
         if let Some(Some(next)) = answer.result() {
-            self.run_errand(node, (group, Errand::Expire(next), 0), Caller::Expiry(group));
+            self.run_history_rpc(node, (group, HistoryRpc::Expire(next), 0), Caller::Expiry(group));
         }
     }
 

@@ -5,7 +5,7 @@ use quillmark_integrity::compat::adoption::{Vote, is_adopted, is_outvoted, is_re
 use quillmark_integrity::compat::confirmation::{Confirmation, by_operator, confirm};
 use quillmark_integrity::mend::acceptance;
 use quillmark_integrity::{CopyReport, repair_policy};
-use quillmark_ledger::{Head, Sums};
+use quillmark_ledger::{ContentChecksum, Head};
 use quillmark_model::{Applied, CopyId, GroupId, METADATA_GROUP, NodeId, ReplicaId, World};
 use quillmark_runtime::snapshots::adopt;
 
@@ -93,7 +93,7 @@ impl Simulation {
         group: GroupId,
         applied: &Applied,
         to: ReplicaId,
-    ) -> Result<Option<Sums>, ()> {
+    ) -> Result<Option<ContentChecksum>, ()> {
         if is_adopted(applied) {
             return Ok(None);
         }

@@ -132,7 +132,7 @@ impl Simulation {
             Packet::Snapshot(transfer) => self.receive_snapshot(from, to, transfer),
             _ if self.running(to).is_none() => {}
             Packet::ControlMessage(bytes) => {
-                self.coordinate(to, Control::ControlMessage { from, bytes })
+                self.run_control_plane(to, Control::ControlMessage { from, bytes })
             }
             Packet::Step(..) | Packet::Stepped(..) if self.is_ghost(to) => {}
             Packet::Step(call, group, step) => self.receive_step(from, to, call, group, *step),
@@ -140,7 +140,7 @@ impl Simulation {
             Packet::Question(..) | Packet::Answer(..) if self.is_ghost(to) => {}
             Packet::Question(call, question) => self.receive_question(from, to, call, *question),
             Packet::Answer(call, answer) => self.receive_answer(to, call, *answer),
-            Packet::Reset => self.coordinate(to, Control::LinkReset(from)),
+            Packet::Reset => self.run_control_plane(to, Control::LinkReset(from)),
             Packet::Spooled(stamp, append) => {
                 let has_entries =
                     matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty());

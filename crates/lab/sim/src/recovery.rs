@@ -241,9 +241,9 @@ impl Simulation {
             };
             let unanswered = &process.unanswered;
             require!(unanswered.iter().all(is_routine), "node {node} owes answers: {unanswered:?}");
-            let seat = &process.manager;
+            let seat = &process.coordinator;
             require!(
-                seat.manager.is_idle()
+                seat.coordinator.is_idle()
                     && seat.shut.is_empty()
                     && seat.payments.as_ref().is_none_or(|it| it.holder.prepares() == 0),
                 "the manager of node {node} is not idle"

@@ -89,8 +89,9 @@ pub(crate) struct Scenario {
 pub const FIRST_SEED_WITH_DISASTERS: u64 = 9_000_000_000;
 /// These have payments under way when their disks are lost.
 pub const SEEDS_WITH_PAYMENTS_IN_DISASTERS: Range<u64> = 9_400_000_000..9_500_000_000;
-/// In these seeds with payments in a disaster, coordinators ask the home last, as in [`SEEDS_WITH_THRIFT`].
-pub const SEEDS_WITH_THRIFT_IN_DISASTERS: Range<u64> = 9_490_000_000..9_500_000_000;
+/// In these seeds with payments in a disaster, coordinators ask the home last, as in
+/// [`SEEDS_WITH_LAST_AGENT`].
+pub const SEEDS_WITH_LAST_AGENT_IN_DISASTERS: Range<u64> = 9_490_000_000..9_500_000_000;
 /// This seed and the later ones before that have copies that go bad.
 pub const FIRST_SEED_WITH_BAD_COPIES: u64 = 1_000_000_000;
 /// The one node whose copies do, or are surrendered, or whose clock steps unseen.
@@ -104,8 +105,8 @@ pub const SEEDS_WITH_CONSUMERS: Range<u64> = 200_000_000..300_000_000;
 /// In these seeds with consumers, one clock at most is ever wrong. In even ones it is so at starts and while cut off.
 pub const SEEDS_WITH_ONE_WRONG_CLOCK: Range<u64> = 250_000_000..260_000_000;
 /// In these seeds with payments, coordinators ask the home last: always in even ones, and else only beside other tasks.
-pub const SEEDS_WITH_THRIFT: Range<u64> = 490_000_000..500_000_000;
-pub(crate) const SEEDS_WITH_CONSUMERS_AND_THRIFT: Range<u64> = 290_000_000..300_000_000;
+pub const SEEDS_WITH_LAST_AGENT: Range<u64> = 490_000_000..500_000_000;
+pub(crate) const SEEDS_WITH_CONSUMERS_AND_LAST_AGENT: Range<u64> = 290_000_000..300_000_000;
 /// In these seeds with consumers, nodes expire history as it ages, while one clock is wrong and disks fill up.
 pub const SEEDS_WITH_AGING: Range<u64> = 260_000_000..270_000_000;
 /// Those with consumers in which accounts have rules and holds.
@@ -217,15 +218,15 @@ impl Scenario {
     pub(crate) fn add_consumers(&mut self, rng: &mut Rng) {
         self.add_payments(rng);
         (self.consumers, self.expiries) = (rng.pick(&[1, 1, 2, 3]), rng.pick(&[0, 3, 15]));
-        self.limits.news_bytes = rng.pick(&[0, 1 << 10, 1 << 20, 1 << 20]);
+        self.limits.recent_bytes = rng.pick(&[0, 1 << 10, 1 << 20, 1 << 20]);
     }
 
-    /// With `has_thrift`, homes are asked last.
-    pub(crate) fn add_rules(&mut self, has_thrift: bool) {
+    /// With `has_last_agent`, homes are asked last.
+    pub(crate) fn add_rules(&mut self, has_last_agent: bool) {
         let trade = self.trade.as_mut().expect("it has payments");
         trade.add_rules();
-        if has_thrift {
-            (trade.thrift.tasks, trade.thrift.sharers) = (0, 0);
+        if has_last_agent {
+            (trade.last_agent.tasks, trade.last_agent.sharers) = (0, 0);
         }
     }
 
@@ -448,7 +449,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         retained_bytes: entry_bytes * rng.pick(&[1, 6]) / 8,
         entry_bytes,
         hot_bytes_per_second: rng.pick(&[100_000, 26_000_000]),
-        news_bytes: 0,
+        recent_bytes: 0,
         ..Limits::default()
     }
 }

@@ -8,12 +8,13 @@ use crate::{
     rng::Rng,
     scenario::{
         FIRST_SEED_WITH_BAD_COPIES, FIRST_SEED_WITH_DISASTERS, SEEDS_WITH_A_WITNESS,
-        SEEDS_WITH_AGING, SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_DAMAGE,
-        SEEDS_WITH_FIVE_REPLICAS, SEEDS_WITH_LARGE_CLUSTERS, SEEDS_WITH_LIMPS,
+        SEEDS_WITH_AGING, SEEDS_WITH_CONSUMERS, SEEDS_WITH_CONSUMERS_AND_LAST_AGENT,
+        SEEDS_WITH_DAMAGE, SEEDS_WITH_FIVE_REPLICAS, SEEDS_WITH_LARGE_CLUSTERS,
+        SEEDS_WITH_LAST_AGENT, SEEDS_WITH_LAST_AGENT_IN_DISASTERS, SEEDS_WITH_LIMPS,
         SEEDS_WITH_ONE_WRONG_CLOCK, SEEDS_WITH_PAYMENTS, SEEDS_WITH_PAYMENTS_IN_DISASTERS,
         SEEDS_WITH_RULES, SEEDS_WITH_SMALL_DISKS, SEEDS_WITH_STEERED_LEADERS,
-        SEEDS_WITH_SURRENDERS, SEEDS_WITH_THRIFT, SEEDS_WITH_THRIFT_IN_DISASTERS, SEEDS_WITH_TRUST,
-        SEEDS_WITH_UNADOPTED_DAMAGE, SEEDS_WITH_WRONG_CLOCKS, Scenario,
+        SEEDS_WITH_SURRENDERS, SEEDS_WITH_TRUST, SEEDS_WITH_UNADOPTED_DAMAGE,
+        SEEDS_WITH_WRONG_CLOCKS, Scenario,
     },
     world::{
         Absence, Accidents, Call, Clients, Consumer, Damages, Disaster, Event, Machine, Network,
@@ -114,12 +115,15 @@ impl Simulation {
         if SEEDS_WITH_ONE_WRONG_CLOCK.contains(&seed) {
             scenario.keep_clocks_right(seed.is_multiple_of(2));
         }
-        let has_thrift =
-            [SEEDS_WITH_THRIFT, SEEDS_WITH_CONSUMERS_AND_THRIFT, SEEDS_WITH_THRIFT_IN_DISASTERS]
-                .iter()
-                .any(|it| it.contains(&seed));
-        if let Some(trade) = scenario.trade.as_mut().filter(|_| has_thrift) {
-            (trade.thrift.tasks, trade.thrift.sharers) = (seed as usize % 2, 0);
+        let has_last_agent = [
+            SEEDS_WITH_LAST_AGENT,
+            SEEDS_WITH_CONSUMERS_AND_LAST_AGENT,
+            SEEDS_WITH_LAST_AGENT_IN_DISASTERS,
+        ]
+        .iter()
+        .any(|it| it.contains(&seed));
+        if let Some(trade) = scenario.trade.as_mut().filter(|_| has_last_agent) {
+            (trade.last_agent.tasks, trade.last_agent.sharers) = (seed as usize % 2, 0);
         }
         // With so few groups, none would otherwise wait for a permit.
         if seed % 5 == 4 {

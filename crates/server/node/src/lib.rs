@@ -13,6 +13,7 @@ mod calls;
 mod cgroups;
 mod clock;
 mod control;
+mod coordinator;
 mod cpu_limit;
 mod error;
 mod export_check;
@@ -21,7 +22,6 @@ mod gauges;
 mod integrity;
 mod ledger_time;
 mod loading;
-mod manager;
 mod membership;
 mod memory;
 mod memory_balloon;
@@ -86,7 +86,7 @@ struct Node {
     beginning: beginning::Knowledge,
     pause_detector: export_check::PauseDetector,
     archive: quillmark_backup::Server,
-    manager: Arc<manager::Handle>,
+    coordinator: Arc<coordinator::Handle>,
     payments: quillmark_runtime::Payments<quillmark_gateway::Ticket>,
     control: control::Control,
     calls: calls::Calls,

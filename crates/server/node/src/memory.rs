@@ -112,8 +112,8 @@ impl Shares {
         let (entry_bytes, index_bytes) = (self.entries as usize, self.indexes as usize);
         let retained_bytes = entry_bytes / 4 * 3;
         let group_log_bytes = most.group_log_bytes.min(retained_bytes / 2);
-        let news_bytes = most.news_bytes.min(self.feed as usize / 4);
-        Limits { news_bytes, entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
+        let recent_bytes = most.recent_bytes.min(self.feed as usize / 4);
+        Limits { recent_bytes, entry_bytes, retained_bytes, group_log_bytes, index_bytes, ..most }
     }
 
     /// For admitted requests, calls, unsent replies, connections, and reads of whole groups.
@@ -126,7 +126,7 @@ impl Shares {
             connections,
             pipelines: connections.max(Options::default().pipelines),
             frozen_bytes: self.frozen,
-            feed_bytes: (self.feed - self.entries().news_bytes as u64 / 4 * 5)
+            feed_bytes: (self.feed - self.entries().recent_bytes as u64 / 4 * 5)
                 .max(MIN_STREAM_BYTES)
                 + self.whole_feed,
             group_reads: (self.group_reads / GROUP_READ_BYTES) as usize,
@@ -238,7 +238,7 @@ mod tests {
         }
         let (shares, disk) =
             (Shares::new(8 << 30, 240_000, 4_800_000), tempfile::tempdir().unwrap());
-        let feed = shares.client_port().feed_bytes + shares.entries().news_bytes as u64;
+        let feed = shares.client_port().feed_bytes + shares.entries().recent_bytes as u64;
         let fixed = PROGRAM_BYTES + fixed_bytes(240_000, 4_800_000);
         assert!(fixed + sum_of(shares, disk.path()) + feed < 8 << 30);
     }

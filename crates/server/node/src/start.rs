@@ -96,9 +96,9 @@ pub fn run(settings: Settings) -> Result<(), Error> {
     crate::recorder::start(node.clone())?;
     integrity::start(&node);
     feed::start(&node);
-    let (runtime, managing) = (single_threaded("manager")?, node.clone());
-    let manage = move || runtime.block_on(crate::manager::run(managing));
-    thread::Builder::new().name("manager".into()).spawn(manage)?;
+    let (runtime, coordinating) = (single_threaded("manager")?, node.clone());
+    let coordinate = move || runtime.block_on(crate::coordinator::run(coordinating));
+    thread::Builder::new().name("manager".into()).spawn(coordinate)?;
     let store = Arc::new(store);
     let _running = ManuallyDrop::new((workers, appliers, store.clone()));
 
@@ -233,7 +233,7 @@ fn assemble(
         clock,
         frame_filter,
         transport,
-        manager: Default::default(),
+        coordinator: Default::default(),
         payments: quillmark_runtime::Payments::new(rand::random(), Default::default()),
         control,
         calls: Default::default(),
@@ -241,7 +241,7 @@ fn assemble(
     });
     node.budget.set_disk_headroom(node.state.headroom_bytes());
     if !node.unloaded.is_empty() {
-        node.budget.holds.note_gap(node.clock.now());
+        node.budget.protected_timestamps.note_gap(node.clock.now());
     }
     snapshots::await_resumption(&node);
     crate::beginning::start(&node, material, beginning);

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// The first byte of these notes. Those of the control plane begin with 1, and the manager's with 0x80 or 0x81.
+/// The first byte of these notes. Those of the control plane begin with 1, and the transaction
+/// coordinator's with 0x80 or 0x81.
 const LABEL: u8 = 0x90;
 /// No process runs for so long, and no sum of a few such times overflows.
 const MAX_TIME: u64 = 1 << 56;

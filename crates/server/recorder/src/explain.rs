@@ -103,7 +103,7 @@ impl Evidence {
         parts.add(stage, Cause::Work, self.own_node, rest);
     }
 
-    /// For the `span` in which its group or the manager had it.
+    /// For the `span` in which its group or the transaction coordinator had it.
     fn explain_wait(&self, slow: &Slow, span: Range<Micros>, parts: &mut Parts) {
         let (own, is_coordinated) = (self.own_node, slow.trace.is_coordinated);
         let (mut suspects, mut farthest) =

@@ -53,7 +53,7 @@ pub struct Trace {
     pub(crate) request_id: Option<[u8; 16]>,
     pub(crate) kind: Kind,
     pub(crate) is_hot: bool,
-    /// Whether the manager of transactions has had it.
+    /// Whether the transaction coordinator has had it.
     pub(crate) is_coordinated: bool,
     arrived: Instant,
     /// Microseconds before its arrival.
@@ -113,7 +113,7 @@ impl Trace {
         self.turn = self.turn.min(short(now - self.arrived));
     }
 
-    /// It goes to the manager of transactions.
+    /// It goes to the transaction coordinator.
     pub fn note_coordination(&mut self) {
         self.is_coordinated = true;
     }
@@ -151,12 +151,12 @@ impl Trace {
         let after = |offset: u32| arrived + Micros::from(offset).min(total);
         let answered = after(self.answered);
         let submitted = after(self.submitted).min(answered);
-        let has_gone_to_manager = self.is_coordinated && self.turn == NEVER;
+        let has_gone_to_coordinator = self.is_coordinated && self.turn == NEVER;
         Times {
             sent: arrived - Micros::from(self.unread),
             arrived,
             submitted,
-            taken: if has_gone_to_manager {
+            taken: if has_gone_to_coordinator {
                 submitted
             } else {
                 after(self.turn).clamp(submitted, answered)
@@ -174,7 +174,7 @@ pub(crate) struct Times {
     pub(crate) sent: Micros,
     pub(crate) arrived: Micros,
     pub(crate) submitted: Micros,
-    /// By its group, or by the manager.
+    /// By its group, or by the transaction coordinator.
     pub(crate) taken: Micros,
     pub(crate) answered: Micros,
     pub(crate) ended: Micros,

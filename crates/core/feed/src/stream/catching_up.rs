@@ -2,7 +2,7 @@
 
 use super::{ENTRY_PAUSE, Stream, Surroundings};
 use crate::bulk_reads::GROUPS;
-use quillmark_ledger::{Excerpt, Place, Stretch};
+use quillmark_ledger::{Excerpt, Place, TimeRange};
 use quillmark_model::{GroupId, Moment, NodeId};
 
 impl Stream {
@@ -28,13 +28,13 @@ impl Stream {
                 progress.sent = progress.sent.max(quiet_through);
                 progress.last_change = progress.last_change.max(last_change);
             });
-            self.take_early_news(group);
+            self.take_early_recent_changes(group);
         }
         // A group that has lost changes to a recovery would be read without a pause.
         if self.coverage.sent(group) > sent || last_change > sent {
             self.consider(group);
         }
-        // The news may have overtaken it.
+        // Recent changes may have overtaken it.
         through > sent
     }
 
@@ -57,7 +57,7 @@ impl Stream {
     pub(super) fn consider(&mut self, group: GroupId) {
         let (leader, sent) = (self.coverage.of(group).leader, self.coverage.sent(group));
         match self.needs_reading(group) {
-            true if self.sources.has_more_news(leader) => {
+            true if self.sources.has_more_recent(leader) => {
                 _ = self.undecided.entry(leader).or_default().insert(group)
             }
             true => _ = self.behind.insert((rank(group), group)),
@@ -94,7 +94,7 @@ impl Stream {
             } else {
                 // Both copies have got that far, though they may differ in what came since.
                 let through = self.goal().min(self.coverage.of(group).last_change);
-                self.bulk.begin(pair, group, self.stretch(group, through));
+                self.bulk.begin(pair, group, self.time_range(group, through));
             }
         }
     }
@@ -117,7 +117,7 @@ impl Stream {
                 Some(self.coverage.of(group).leader).filter(|&it| self.sources.answers(it));
             self.leader_reads.begin(
                 (group, leader.unwrap_or(0)),
-                self.stretch(group, through),
+                self.time_range(group, through),
                 stalled.is_some(),
             );
         }
@@ -129,9 +129,9 @@ impl Stream {
         holders[self.guesses % holders.len()]
     }
 
-    fn stretch(&self, group: GroupId, through: u64) -> Stretch {
+    fn time_range(&self, group: GroupId, through: u64) -> TimeRange {
         let (after, hashes) = (self.coverage.sent(group), self.send_buffer.hashes.clone());
-        Stretch { after, through, hashes, from: Place::default() }
+        TimeRange { after, through, hashes, from: Place::default() }
     }
 
     /// Those that answer polls, if any does. Among those, the same for reads.

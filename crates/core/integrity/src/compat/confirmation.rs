@@ -11,18 +11,18 @@ use crate::{
     has_failed,
     report::{demand_verification, is_serving_voter, reach},
 };
-use quillmark_ledger::{Adoption, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum};
 use quillmark_model::{GroupId, METADATA_GROUP, ReplicaId};
 
 /// Whether an unadopted copy may be sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Confirmation {
     /// Yes: another voter's holds the same beyond its sums, which is this.
-    Given(Sums),
+    Given(ContentChecksum),
     /// Yes, though no copy is left that could ever be compared with it: an operator has revived the group from it, or
     /// its records have checksums. It was read once itself, with this result if it has a state
     /// hash.
-    Waived(Option<Sums>),
+    Waived(Option<ContentChecksum>),
     /// Not until an operator accepts it, since no copy is left that could ever be compared with it.
     Impossible,
     /// Not until another voter answers, or has caught up.

@@ -21,8 +21,8 @@ const MARK: u8 = 0xf3;
 const MAX_VOTERS: u8 = 15;
 const KIND_AT: usize = 5;
 const CHECKSUM_AT: usize = 6;
-const HEADING_AT: usize = 14;
-const BODY_AT: usize = HEADING_AT + 32;
+const HEADER_AT: usize = 14;
+const BODY_AT: usize = HEADER_AT + 32;
 /// An older entry without requests is no longer.
 const OLD_BARE_BYTES: usize = 14;
 
@@ -36,7 +36,7 @@ const IS_THIRD: u8 = 0x20;
 
 /// What a proposer says in every entry, beside its command.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub struct Heading {
+pub struct EntryHeader {
     /// The last state hash that it knew two copies to have had.
     pub agreed: Option<StateHash>,
     /// The least ledger time of the entry's writes, and of its group afterwards. 0 if it has none.
@@ -73,14 +73,14 @@ pub struct Decoded {
     /// `None` if it begins a term, or is of an older format.
     pub checksum: Option<u64>,
     /// The default, if it has no checksum.
-    pub heading: Heading,
+    pub header: EntryHeader,
 }
 
 /// The same, but that its writes are left where they lie, and may yet prove to be malformed.
 pub(crate) struct Opened<'a> {
     pub(crate) body: Body<'a>,
     pub(crate) checksum: Option<u64>,
-    pub(crate) heading: Heading,
+    pub(crate) header: EntryHeader,
 }
 
 pub(crate) enum Body<'a> {
@@ -101,9 +101,9 @@ impl<'a> Opened<'a> {
                 EntryKind::Requests if data.is_empty() => Command::BeginTerm,
                 EntryKind::Requests => Command::Writes(Batch::from_old_entry(data)?),
             });
-            return Some(Opened { body, checksum: None, heading: Heading::default() });
+            return Some(Opened { body, checksum: None, header: EntryHeader::default() });
         }
-        let (checksum, (heading, body)) = (verified_checksum(entry)?, split(data)?);
+        let (checksum, (header, body)) = (verified_checksum(entry)?, split(data)?);
         let body = match kind_of(data)? {
             WRITES => Body::Writes(Writes::read(body)?),
             PRUNE => decoded(Command::Prune(postcard::from_bytes(body).ok()?)),
@@ -111,13 +111,13 @@ impl<'a> Opened<'a> {
             ADOPT => decoded(Command::Adopt(postcard::from_bytes(body).ok()?)),
             _ => return None,
         };
-        Some(Opened { body, checksum: Some(checksum), heading })
+        Some(Opened { body, checksum: Some(checksum), header })
     }
 }
 
 impl Command {
     /// The entry for it.
-    pub fn to_entry(&self, term: u64, heading: Heading) -> Entry {
+    pub fn to_entry(&self, term: u64, header: EntryHeader) -> Entry {
         let (kind, growth, length) = match self {
             Command::BeginTerm => {
                 return Entry { term, kind: EntryKind::Requests, data: Bytes::new() };
@@ -131,11 +131,11 @@ impl Command {
         data.push(MARK);
         data.extend(u32::try_from(growth).unwrap_or(u32::MAX).to_le_bytes());
         let flag = |is_set, bit| if is_set { bit } else { 0 };
-        let rules = flag(heading.is_second, IS_SECOND) | flag(heading.is_third, IS_THIRD);
-        data.push(kind | flag(heading.is_short, IS_SHORT) | rules);
+        let rules = flag(header.is_second, IS_SECOND) | flag(header.is_third, IS_THIRD);
+        data.push(kind | flag(header.is_short, IS_SHORT) | rules);
         let [index, agreed_term, hash] =
-            heading.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
-        let words = [0, heading.time, index, agreed_term, hash].map(u64::to_le_bytes);
+            header.agreed.map_or([0; 3], |it| [it.position.index, it.position.term, it.hash]);
+        let words = [0, header.time, index, agreed_term, hash].map(u64::to_le_bytes);
         data.extend_from_slice(words.as_flattened());
         let encoded = match self {
             Command::BeginTerm => Ok(data),
@@ -149,19 +149,19 @@ impl Command {
         };
         let mut data = encoded.expect("plain data always encodes");
         let checksum = checksum(&data);
-        data[CHECKSUM_AT..HEADING_AT].copy_from_slice(&checksum.to_le_bytes());
+        data[CHECKSUM_AT..HEADER_AT].copy_from_slice(&checksum.to_le_bytes());
         let kind = if kind == CONFIGURE { EntryKind::Membership } else { EntryKind::Requests };
         Entry { term, kind, data: data.into() }
     }
 
     /// The reverse. `None` if it is damaged, or anything that this version does not fully understand.
     pub fn decode(entry: &Entry) -> Option<Decoded> {
-        let Opened { body, checksum, heading } = Opened::of(entry)?;
+        let Opened { body, checksum, header } = Opened::of(entry)?;
         let command = match body {
             Body::Writes(writes) => Command::Writes(Batch::from_writes(writes)?),
             Body::Decoded(command) => *command,
         };
-        Some(Decoded { command, checksum, heading })
+        Some(Decoded { command, checksum, header })
     }
 
     /// Whether an entry matches its checksum. An older one has none, so only a membership can fail.
@@ -193,8 +193,8 @@ impl Command {
 
     /// How far an intact entry takes its group. Each of its requests may add one to its time.
     pub fn observed_in(entry: &Entry) -> LatestObserved {
-        let heading = entry.data.first().filter(|&&it| it == MARK).and(split(&entry.data));
-        let time = heading.map_or(0, |(it, body)| it.time.saturating_add(body.len() as u64));
+        let header = entry.data.first().filter(|&&it| it == MARK).and(split(&entry.data));
+        let time = header.map_or(0, |(it, body)| it.time.saturating_add(body.len() as u64));
         let membership = (entry.kind == EntryKind::Membership).then(|| Command::decode(entry));
         match membership.flatten().map(|it| it.command) {
             Some(Command::Configure(it)) => {
@@ -227,14 +227,14 @@ impl Command {
 }
 
 #[inline]
-fn split(data: &[u8]) -> Option<(Heading, &[u8])> {
-    let (header, body) = data.split_first_chunk::<BODY_AT>()?;
-    let words = header[HEADING_AT..].as_chunks().0;
+fn split(data: &[u8]) -> Option<(EntryHeader, &[u8])> {
+    let (fixed, body) = data.split_first_chunk::<BODY_AT>()?;
+    let words = fixed[HEADER_AT..].as_chunks().0;
     let [time, index, term, hash] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
     let agreed = (index != 0).then_some(StateHash { position: Position { index, term }, hash });
     let [is_short, is_second, is_third] =
-        [IS_SHORT, IS_SECOND, IS_THIRD].map(|bit| header[KIND_AT] & bit != 0);
-    Some((Heading { agreed, time, is_short, is_second, is_third }, body))
+        [IS_SHORT, IS_SECOND, IS_THIRD].map(|bit| fixed[KIND_AT] & bit != 0);
+    Some((EntryHeader { agreed, time, is_short, is_second, is_third }, body))
 }
 
 #[inline]
@@ -250,5 +250,5 @@ fn verified_checksum(Entry { kind, data, .. }: &Entry) -> Option<u64> {
 
 /// A seed would make the hash of a long string half as dear again.
 fn checksum(data: &[u8]) -> u64 {
-    xxh3_64_with_seed(&data[1..CHECKSUM_AT], xxh3_64(&data[HEADING_AT..]))
+    xxh3_64_with_seed(&data[1..CHECKSUM_AT], xxh3_64(&data[HEADER_AT..]))
 }

@@ -1,6 +1,6 @@
 //! Finds the transactions that have made fewer changes than they say.
 
-use super::portable::{Meaning, Portable};
+use super::backup_record::{BackupRecord, Meaning};
 use quillmark_proto::limits::ID_BYTES;
 use std::collections::BTreeMap;
 
@@ -37,7 +37,7 @@ impl Audit {
 
     /// Takes a record of history, as a [`CutReader`](super::CutReader) gives it. `None` if it is malformed.
     pub fn add(&mut self, account: &[u8], record: &[u8]) -> Option<()> {
-        match Portable::decode(record)?.meaning()? {
+        match BackupRecord::decode(record)?.meaning()? {
             Meaning::Cutoff(cutoff) if cutoff.has_transacted => {
                 self.after = self.after.max(cutoff.kept_after);
             }

@@ -1,29 +1,29 @@
-//! A frozen copy as it was at an earlier time.
+//! Reads a cut, which is a consistent snapshot: a frozen copy as it was at an earlier ledger time.
 //!
-//! Its keys, their standings, their preimages and its pages all sort by account, and all but the pages then by key.
-//! So one pass undoes the later changes, in bounded memory. Each record is added up as it is used, which proves
-//! the past values as well as the present ones.
+//! Its keys, their finalized values, their preimages and its pages all sort by account, and all but
+//! the pages then by key. So one pass undoes the later changes, in bounded memory. Each record is
+//! added up as it is used, which proves the past values as well as the present ones.
 //!
 //! A record that no write can have made fails the proof, and is passed over. The rest may be all that is left of its group.
 
 use super::{
     BALANCE,
+    backup_record::BackupRecord,
     cutoff::Cutoff,
-    page,
-    portable::Portable,
-    preimages,
+    page, preimages,
     section::{Found, Section},
     time_of,
 };
 use crate::{
-    Head, Scanner, Sums,
+    ContentChecksum, Head, Scanner,
     keys::{self, Account},
     weight_of,
 };
-use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES, STANDINGS};
+use quillmark_model::section::{ENTRIES, FINALIZED_VALUES, HISTORY, NUMBERS, PREIMAGES};
 use quillmark_proto::{Cut, rules::RULES};
 
-/// Is given an account, a key and a value. An empty key marks a [record of history](super::portable).
+/// Is given an account, a key and a value. An empty key marks a [record of
+/// history](super::backup_record).
 type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8], &[u8]);
 
 /// Why a copy cannot give a cut.
@@ -42,7 +42,7 @@ pub struct CutReader {
     reads_history: bool,
     entries: Section,
     numbers: Section,
-    standings: Section,
+    finalized_values: Section,
     pages: Section,
     preimages: Section,
     /// The key that the first preimage is for, as an entry's, or nothing until that has been worked out.
@@ -85,14 +85,14 @@ impl CutReader {
         // For balances alone, each account's cutoff decides.
         let is_of_balances =
             cut.only_key.as_deref() == Some(BALANCE) && cut.history_after.is_none();
-        if head.extent.kept_after > cut.time && !is_of_balances {
-            return Err(NoCut::Expired(head.extent.kept_after));
+        if head.bounds.kept_after > cut.time && !is_of_balances {
+            return Err(NoCut::Expired(head.bounds.kept_after));
         }
         let needs_history = cut.history_after.is_some() || head.has_changed_after(cut.time);
         let reads_history = needs_history && head.sums.history() != 0;
         let [entries, numbers] = [ENTRIES, NUMBERS].map(|it| Section::new(it, true));
-        let [standings, pages, preimages] =
-            [STANDINGS, HISTORY, PREIMAGES].map(|it| Section::new(it, reads_history));
+        let [finalized_values, pages, preimages] =
+            [FINALIZED_VALUES, HISTORY, PREIMAGES].map(|it| Section::new(it, reads_history));
         let (preimage_key, balance, replaced, found, key) = Default::default();
         let output = Output { cut, sum: 0, scratch: Vec::new() };
         Ok(CutReader {
@@ -100,7 +100,7 @@ impl CutReader {
             reads_history,
             entries,
             numbers,
-            standings,
+            finalized_values,
             pages,
             preimages,
             preimage_key,
@@ -139,7 +139,7 @@ impl CutReader {
     /// By how much the copy's keys exceed its sums, given the [weights](weight_of) of all that was visited.
     /// That is 0 if the reading is proved. `None` if it is not over, or anything else is wrong.
     pub fn surplus(&self, visited: u64) -> Option<u64> {
-        let surplus: Sums = self.found.sums.minus(self.head.sums);
+        let surplus: ContentChecksum = self.found.sums.minus(self.head.sums);
         let is_sound = self.is_at_end
             && !self.has_met_damage
             && visited == self.output.sum
@@ -149,8 +149,10 @@ impl CutReader {
 
     /// Takes one record of history, or one key. `None` if that is damaged.
     fn step(&mut self, scan: Scanner<'_>, visit: Visit<'_>) -> Option<()> {
-        let CutReader { entries, numbers, standings, pages, preimages, .. } = self;
-        [entries, numbers, standings, pages, preimages].into_iter().for_each(|it| it.fill(scan));
+        let CutReader { entries, numbers, finalized_values, pages, preimages, .. } = self;
+        [entries, numbers, finalized_values, pages, preimages]
+            .into_iter()
+            .for_each(|it| it.fill(scan));
         if let Some(name) = self.preimages.name().filter(|_| self.preimage_key.is_empty())
             && preimages::write_entry_key(name, &mut self.preimage_key).is_none()
         {
@@ -159,7 +161,7 @@ impl CutReader {
             return None;
         }
         let preimage = self.preimage_key.get(1..);
-        let stored = [&self.entries, &self.numbers, &self.standings].map(Section::name);
+        let stored = [&self.entries, &self.numbers, &self.finalized_values].map(Section::name);
         let past = [preimage, self.balance.name(), self.replaced.name()];
         match (self.pages.name(), stored.into_iter().chain(past).flatten().min()) {
             (None, None) => self.is_at_end = true,
@@ -184,10 +186,10 @@ impl CutReader {
     fn take_page(&mut self, visit: Visit<'_>) -> Option<()> {
         let (key, value) = self.pages.take(&mut self.found)?;
         let ((account, suffix), time) = (keys::split(key)?, self.output.cut.time);
-        let record = Portable { section: HISTORY, suffix, value };
+        let record = BackupRecord { section: HISTORY, suffix, value };
         if suffix.is_empty()
             && let Some(cutoff) = Cutoff::decode(value).filter(|it| it.balance_after > time)
-            && self.head.extent.kept_after > time
+            && self.head.bounds.kept_after > time
             && account.starts_with(&self.output.cut.account_prefix)
         {
             self.lost_balance.get_or_insert_with(|| (account.into(), cutoff.balance_after));
@@ -204,7 +206,7 @@ impl CutReader {
         self.balance = Past { key: Account::new(account).key(BALANCE), value: balance };
         if let Some(last) = page.changes.iter().rfind(|it| it.label.time <= time) {
             let (suffix, value) = (&last.label.time.to_be_bytes(), &value[..last.end]);
-            self.output.show_history(account, Portable { suffix, value, ..record }, visit);
+            self.output.show_history(account, BackupRecord { suffix, value, ..record }, visit);
         }
         // The balance may be shown though it is no longer stored.
         self.found.bytes += self.balance.key.len();
@@ -217,7 +219,7 @@ impl CutReader {
         if time_of(suffix).is_none_or(|time| time <= self.output.cut.time) {
             self.output.show_history(
                 account,
-                Portable { section: PREIMAGES, suffix, value },
+                BackupRecord { section: PREIMAGES, suffix, value },
                 visit,
             );
         } else if self.replaced.value.is_none() {
@@ -231,20 +233,22 @@ impl CutReader {
         let (name, found) = (&self.key[1..], &mut self.found);
         let present = self.entries.take_named(name, found);
         let present = present.or_else(|| self.numbers.take_named(name, found));
-        let settled = match self.standings.take_named(name, found) {
-            Some(standing) => super::settling::Standing::decode(standing).map(|it| it.value),
+        let finalized = match self.finalized_values.take_named(name, found) {
+            Some(finalized_value) => {
+                super::finalizing::FinalizedValue::decode(finalized_value).map(|it| it.value)
+            }
             None => Some(present),
         };
         let past = self.balance.take(name).or(self.replaced.take(name));
         let (account, key) = keys::split(&self.key).filter(|it| !it.1.is_empty())?;
-        if let Some(value) = past.as_ref().map_or(settled.unwrap_or(present), Option::as_deref)
+        if let Some(value) = past.as_ref().map_or(finalized.unwrap_or(present), Option::as_deref)
             && self.output.is_wanted(key)
             && account.starts_with(&self.output.cut.account_prefix)
         {
             self.output.sum = self.output.sum.wrapping_add(weight_of(account, key, value));
             visit(account, key, value);
         }
-        settled.map(drop)
+        finalized.map(drop)
     }
 }
 
@@ -264,7 +268,7 @@ impl Output {
             || self.cut.with_rules && key == RULES
     }
 
-    fn show_history(&mut self, account: &[u8], record: Portable<'_>, visit: Visit<'_>) {
+    fn show_history(&mut self, account: &[u8], record: BackupRecord<'_>, visit: Visit<'_>) {
         let Some(after) = self.cut.history_after else { return };
         if time_of(record.suffix).is_none_or(|time| time > after) {
             self.scratch.clear();

@@ -1,4 +1,5 @@
-//! What is left of the changes that an account has lost.
+//! An account's cutoff, which is its garbage-collection threshold: what is left of the changes that
+//! have expired.
 //!
 //! It is stored in both sections of history, before the account's other records: its fields, in their order.
 //! The last is left out if it equals the second, as it always did before release 0.4.
@@ -6,9 +7,9 @@
 
 use super::RECORD;
 use crate::{
+    content_checksum::weight,
     keys::Account,
     overlay::{Overlay, Span},
-    sums::weight,
 };
 use quillmark_model::section::{HISTORY, PREIMAGES};
 

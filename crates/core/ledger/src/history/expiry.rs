@@ -9,7 +9,7 @@ use super::{
     opening, page, preimages,
     walk::{Met, Next, Place, walk},
 };
-use crate::{Sums, keys::Account, sums::weight};
+use crate::{ContentChecksum, content_checksum::weight, keys::Account};
 use quillmark_model::section::HISTORY;
 use serde::{Deserialize, Serialize};
 
@@ -54,14 +54,14 @@ impl Expiry {
     pub(crate) fn run(
         &self,
         group: &mut Group<'_, '_>,
-        sums: &mut Sums,
+        sums: &mut ContentChecksum,
         is_third: bool,
     ) -> Option<Expiry> {
-        if group.settlement.loading != 0 {
+        if group.finalization.loading != 0 {
             return None;
         }
         // Changes that are made between two steps come after this.
-        let (last, through) = (group.extent.last_change, self.through);
+        let (last, through) = (group.bounds.last_change, self.through);
         let mut bare = self.bare_through.unwrap_or(Thresholds { all: last, plain: last });
         let (mut losses, mut bytes) = (Vec::<Loss>::new(), 0);
         let mut scratch = Vec::new();
@@ -123,11 +123,11 @@ impl Expiry {
             if cutoff != old {
                 cutoff.replace(old, account, group.overlay);
                 sums.add_weight(&[HISTORY], weight.wrapping_neg());
-                group.extent.kept_after = group.extent.kept_after.max(cutoff.time);
+                group.bounds.kept_after = group.bounds.kept_after.max(cutoff.time);
             }
         }
         if next.is_none() {
-            group.extent.note_expiry(through, bare);
+            group.bounds.note_expiry(through, bare);
         }
         next.map(|from| Expiry { through, from, bare_through: Some(bare) })
     }

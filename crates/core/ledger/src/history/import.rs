@@ -3,8 +3,8 @@
 //! An [`Import`] adds changes as the feed gives them, and [`rewind`] undoes the later ones.
 
 use super::{
-    Added, BALANCE, CutReader, KeyChange, Label, NoCut, Parties, Trail, page, parties::ListedLeg,
-    portable::Portable, preimages,
+    Added, BALANCE, ChangedKeys, CutReader, KeyChange, Label, NoCut, Parties,
+    backup_record::BackupRecord, page, parties::ListedLeg, preimages,
 };
 use crate::{Head, keys::Account, numbers};
 use bytes::Bytes;
@@ -27,14 +27,14 @@ pub struct Import<'a> {
     pages: Vec<Vec<u8>>,
     /// Under their stored keys.
     preimages: Vec<(Vec<u8>, Vec<u8>)>,
-    trail: Trail,
+    changed_keys: ChangedKeys,
 }
 
 impl<'a> Import<'a> {
     /// Whether it must be given this key and value of a backup's. It needs no page, since its own all come later.
     /// But its preimages lie among the earlier ones, and a load must hold all that is stored in its range.
     pub fn needs(key: &[u8], value: &[u8]) -> bool {
-        !key.is_empty() || Portable::decode(value).is_some_and(|it| it.section == PREIMAGES)
+        !key.is_empty() || BackupRecord::decode(value).is_some_and(|it| it.section == PREIMAGES)
     }
 
     /// Begins with those of the account's `records` before the first change that it [needs](Import::needs).
@@ -42,13 +42,13 @@ impl<'a> Import<'a> {
         let (account, mut keys, mut preimages) =
             (Account::new(account), BTreeMap::new(), Vec::new());
         for (key, value) in records {
-            match Portable::decode(&value).filter(|_| key.is_empty()) {
+            match BackupRecord::decode(&value).filter(|_| key.is_empty()) {
                 Some(it) => preimages.push((account.key_in(PREIMAGES, it.suffix), it.value.into())),
                 None => _ = keys.insert(key, value),
             }
         }
-        let (tied, page, times, pages, trail) = Default::default();
-        Import { account, keys, tied, page, times, pages, preimages, trail }
+        let (tied, page, times, pages, changed_keys) = Default::default();
+        Import { account, keys, tied, page, times, pages, preimages, changed_keys }
     }
 
     /// The change must keep the limits of a request, and its keys must ascend. The error says why it cannot follow the earlier ones.
@@ -64,7 +64,7 @@ impl<'a> Import<'a> {
             page::begin(&mut self.page, self.keys.get(BALANCE).map(|it| &it[..]));
             self.times = [time; 2];
         }
-        self.trail.begin(usize::MAX);
+        self.changed_keys.begin(usize::MAX);
         let mut surplus = 0_u64;
         for key in &change.keys {
             surplus = surplus.wrapping_add(self.change_key(key, time)?);
@@ -93,7 +93,7 @@ impl<'a> Import<'a> {
             outbox: &[],
             parties: Parties { caller: change.caller.as_bytes(), first_account, legs: &legs },
         };
-        page::append(&mut self.page, (time - self.times[1], surplus), label, &self.trail);
+        page::append(&mut self.page, (time - self.times[1], surplus), label, &self.changed_keys);
         self.times[1] = time;
         Ok(())
     }
@@ -107,7 +107,7 @@ impl<'a> Import<'a> {
         let mut record = Vec::new();
         for (stored, value) in &self.preimages {
             record.clear();
-            Portable { section: PREIMAGES, suffix: self.account.strip(stored), value }
+            BackupRecord { section: PREIMAGES, suffix: self.account.strip(stored), value }
                 .encode(&mut record);
             visit(&[], &record);
         }
@@ -143,7 +143,7 @@ impl<'a> Import<'a> {
                 shown(key)
             ));
         }
-        self.trail.note(KeyChange {
+        self.changed_keys.note(KeyChange {
             key,
             before,
             after,
@@ -162,7 +162,7 @@ impl<'a> Import<'a> {
     fn end_page(&mut self) {
         if !self.page.is_empty() {
             let (suffix, mut record) = (&self.times[1].to_be_bytes(), Vec::new());
-            Portable { section: HISTORY, suffix, value: &self.page }.encode(&mut record);
+            BackupRecord { section: HISTORY, suffix, value: &self.page }.encode(&mut record);
             self.pages.push(record);
             self.page.clear();
         }
@@ -171,7 +171,7 @@ impl<'a> Import<'a> {
 
 /// The time of the last change that a backup's record of history tells of. `None` if it is malformed.
 pub fn time_of_record(record: &[u8]) -> Option<u64> {
-    Some(Portable::decode(record)?.meaning()?.time())
+    Some(BackupRecord::decode(record)?.meaning()?.time())
 }
 
 /// Takes all of an account's keys and values in a backup back to an earlier `time`. That is `None` if they are damaged.
@@ -183,14 +183,14 @@ pub fn rewind<'a>(
     let (account, mut copy) = (Account::new(account), BTreeMap::new());
     let mut head = Head { final_through: time, ..Head::default() };
     for (key, value) in records {
-        let (stored, value) = match Portable::decode(value) {
+        let (stored, value) = match BackupRecord::decode(value) {
             _ if !key.is_empty() => (account.key(key), value.clone()),
             Some(it) => (account.key_in(it.section, it.suffix), value.slice_ref(it.value)),
             None => return Ok(None),
         };
         head.sums.add(&stored, &value);
         if key.is_empty() {
-            head.extent.note_record(&stored, &value);
+            head.bounds.note_record(&stored, &value);
         }
         copy.insert(stored, value);
     }

@@ -5,8 +5,8 @@
 
 use super::{
     Group,
+    backup_record::BackupRecord,
     pieces::{Grown, Piece},
-    portable::Portable,
 };
 use crate::{keys::Account, operations::locate, overlay::Span};
 use quillmark_proto::{
@@ -78,9 +78,9 @@ impl<'a> Load<'a> {
         account: Account<'_>,
         group: &mut Group<'_, '_>,
     ) -> Result<(), Unloaded> {
-        let has_own_changes = group.extent.last_change > group.settlement.loading
-            || group.settlement.first_unsettled.is_some()
-            || ![0, self.time].contains(&group.settlement.loading);
+        let has_own_changes = group.bounds.last_change > group.finalization.loading
+            || group.finalization.first_unfinalized.is_some()
+            || ![0, self.time].contains(&group.finalization.loading);
         let (missing, grown) = match self.piece() {
             Some(piece) => (Stored::new(), piece.added(account, group.overlay)?),
             None => (self.missing_history(account, group)?, None),
@@ -102,11 +102,11 @@ impl<'a> Load<'a> {
             grown.iter().map(|Grown { key, old_weight, page }| (key, *old_weight, &page[..]));
         for (key, old_weight, value) in missing.iter().map(|(key, &it)| (key, 0, it)).chain(grown) {
             group.overlay.overwrite(key, old_weight, Some(value));
-            group.extent.note_record(key, value);
-            group.settlement.loading = self.time;
+            group.bounds.note_record(key, value);
+            group.finalization.loading = self.time;
         }
         if self.is_last {
-            group.settlement.loading = 0;
+            group.finalization.loading = 0;
         }
         Ok(())
     }
@@ -127,13 +127,13 @@ impl<'a> Load<'a> {
         group: &Group<'_, '_>,
     ) -> Result<Stored<'a>, Unloaded> {
         let check = |bytes| {
-            let record = Portable::decode(bytes)?;
+            let record = BackupRecord::decode(bytes)?;
             let key = account.key_in(record.section, record.suffix);
             (1..=self.time).contains(&record.meaning()?.time()).then_some((key, record.value))
         };
         let history = self.records.iter().filter(|it| it.0.is_empty()).map(|it| check(it.1));
         let mut missing: Stored<'_> = history.collect::<Option<_>>().ok_or(Unloaded::Malformed)?;
-        if group.extent.last_change == 0 && group.settlement.loading == 0 {
+        if group.bounds.last_change == 0 && group.finalization.loading == 0 {
             return Ok(missing);
         }
         let (keys, mut is_alike) = (Vec::from_iter(missing.keys().cloned()), true);

@@ -3,8 +3,9 @@
 //! This is the transactional outbox pattern, but that the outbox is history itself, so nothing is ever deleted.
 
 use super::{
-    Label, Parties, RECORD, Recorder, page,
-    settling::lookup,
+    Label, Parties, RECORD, Recorder,
+    finalizing::lookup,
+    page,
     walk::{Met, Next, Place, walk},
 };
 use crate::{
@@ -89,18 +90,18 @@ impl Collection {
     ) -> (Bytes, Option<Collection>) {
         let mut credits = Vec::new();
         let mut is_whole = true;
-        for (payer, label) in recorder.into_iter().flat_map(Recorder::unsettled_labels) {
+        for (payer, label) in recorder.into_iter().flat_map(Recorder::unfinalized_labels) {
             is_whole &= self.take(payer, label, &mut credits).is_some();
         }
         overlay.demand(RECORD, is_whole.then_some(()));
         let mut next = Some(self.from.clone());
         if let Some(Cursor::Backlog(from)) = &next {
-            let has_backlog = summary.settlement.first_unsettled.is_some();
+            let has_backlog = summary.finalization.first_unfinalized.is_some();
             let rest = has_backlog.then(|| self.read_backlog(from, overlay, &mut credits));
             next = Some(rest.flatten().map_or(Cursor::Pages(Place::default()), Cursor::Backlog));
         }
         if let Some(Cursor::Pages(from)) = &next {
-            let has_changes = summary.extent.last_change > self.after;
+            let has_changes = summary.bounds.last_change > self.after;
             let rest = has_changes.then(|| self.read_pages(from, overlay, &mut credits));
             next = rest.flatten().map(Cursor::Pages);
         }

@@ -13,7 +13,7 @@
 //!
 //! Changes of equal time are in one page.
 
-use super::{Added, BALANCE, Label, Parties, Trail};
+use super::{Added, BALANCE, ChangedKeys, Label, Parties};
 use crate::{
     encoding::{Reader, Writer, unzigzag, zigzag},
     keys::Account,
@@ -150,7 +150,7 @@ pub(super) fn append(
     page: &mut Vec<u8>,
     (gap, surplus): (u64, u64),
     label: Label<'_>,
-    trail: &Trail,
+    changed_keys: &ChangedKeys,
 ) {
     page.varint(gap);
     page.string(label.id);
@@ -168,8 +168,8 @@ pub(super) fn append(
     if parties != 0 {
         label.parties.encode(page);
     }
-    page.varint(trail.keys().len() as u64);
-    for change in trail.keys() {
+    page.varint(changed_keys.keys().len() as u64);
+    for change in changed_keys.keys() {
         page.string(if change.key == BALANCE { &[] } else { change.key });
         write_value(page, change.after, change.added);
     }

@@ -4,14 +4,15 @@
 //! is always a page. It is the byte 3, the page's time as a word, its offset as a varint, and then its bytes.
 
 use super::{
-    Unloaded, page,
-    portable::{Meaning, Portable},
+    Unloaded,
+    backup_record::{BackupRecord, Meaning},
+    page,
 };
 use crate::{
+    content_checksum::weight,
     encoding::{Reader, Writer},
     keys::Account,
     overlay::{Overlay, Span},
-    sums::weight,
 };
 
 const TAG: u8 = 3;
@@ -33,7 +34,7 @@ pub(super) struct Grown {
 
 /// What to load in place of a backup's record of history, unless that fits one write.
 pub fn pieces_of(record: &[u8]) -> Option<Vec<Vec<u8>>> {
-    let whole = Portable::decode(record).filter(|it| it.value.len() > PIECE_BYTES)?;
+    let whole = BackupRecord::decode(record).filter(|it| it.value.len() > PIECE_BYTES)?;
     let Meaning::Page(time, page) = whole.meaning()? else { return None };
     let (mut pieces, mut offset) = (Vec::new(), 0);
     let mut ends = page.changes.iter().map(|it| it.end).peekable();

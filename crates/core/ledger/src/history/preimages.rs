@@ -5,9 +5,9 @@
 
 use super::{BALANCE, page::Line, time_of};
 use crate::{
+    content_checksum::weight,
     keys::{self, Account},
     overlay::{Overlay, Span, Value},
-    sums::weight,
 };
 use quillmark_model::section::{ENTRIES, PREIMAGES};
 use std::{ops::RangeInclusive, slice};

@@ -6,9 +6,10 @@ use crate::{
     overlay::{Overlay, Span},
     summary::Summary,
 };
-use quillmark_model::section::STANDINGS;
+use quillmark_model::section::FINALIZED_VALUES;
 
-/// Whether it has a later change that is kept, one that is lost, or any that has yet to settle.
+/// Whether it has a later change that is kept, one that is lost, or any that has yet to be
+/// finalized.
 pub(crate) fn has_change_after(
     account: Account<'_>,
     time: u64,
@@ -23,9 +24,9 @@ pub(crate) fn has_change_after(
         });
         is_found
     };
-    let standings =
-        || [account.key(&[]), account.end()].map(|it| [&[STANDINGS], &it[1..]].concat());
-    summary.extent.kept_after > 0 && Cutoff::of(account, overlay).kept_after > time
+    let finalized_values =
+        || [account.key(&[]), account.end()].map(|it| [&[FINALIZED_VALUES], &it[1..]].concat());
+    summary.bounds.kept_after > 0 && Cutoff::of(account, overlay).kept_after > time
         || has_any([time.saturating_add(1), u64::MAX].map(|it| page::key(account, it)))
-        || summary.settlement.first_unsettled.is_some() && has_any(standings())
+        || summary.finalization.first_unfinalized.is_some() && has_any(finalized_values())
 }

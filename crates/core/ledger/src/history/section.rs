@@ -1,6 +1,6 @@
 //! One section of a frozen copy, read a little ahead, so that several can be gone through side by side.
 
-use crate::{Scanner, Sums};
+use crate::{ContentChecksum, Scanner};
 use std::collections::VecDeque;
 
 const AHEAD_BYTES: usize = 32 << 10;
@@ -59,6 +59,6 @@ impl Section {
 /// All the records that have been taken.
 #[derive(Clone, Default)]
 pub(super) struct Found {
-    pub(super) sums: Sums,
+    pub(super) sums: ContentChecksum,
     pub(super) bytes: usize,
 }

@@ -39,7 +39,7 @@ pub(crate) fn answer(
 ) -> Reply {
     // Going forwards, the rest of a split time lies at `after` itself.
     let is_resumed = resumed_at(asked).is_some() && !asked.reverse;
-    let may_have_lost = asked.after - u64::from(is_resumed) < summary.extent.kept_after;
+    let may_have_lost = asked.after - u64::from(is_resumed) < summary.bounds.kept_after;
     let cutoff = if may_have_lost { Cutoff::of(account, overlay) } else { Cutoff::default() };
     // A balance is known for as long as no change of its own is lost.
     let is_of_balance = asked.limit == 0
@@ -53,8 +53,8 @@ pub(crate) fn answer(
             return Reply { time: if reply.is_held() { summary.time } else { 0 }, ..reply };
         }
     };
-    let (settlement, extent) = &mut (summary.settlement, summary.extent);
-    let group = Group { overlay, settlement, extent, numbers: summary.numbers };
+    let (finalization, bounds) = &mut (summary.finalization, summary.bounds);
+    let group = Group { overlay, finalization, bounds, numbers: summary.numbers };
     let mut past = Past { account, group };
     let times = after + u64::from(!is_resumed)..=through;
     let (changes, next_time) = match asked.limit > 0 && !times.is_empty() {
@@ -110,7 +110,7 @@ fn span(
     Ok((after.max(kept_after), through))
 }
 
-/// One account's settled history.
+/// One account's finalized history.
 struct Past<'a, 'b> {
     account: Account<'a>,
     group: Group<'a, 'b>,
@@ -232,12 +232,13 @@ impl Past<'_, '_> {
     }
 
     fn unpaged_value_at(&mut self, key: &[u8], time: u64) -> Option<Bytes> {
-        let has_backlog = self.group.settlement.first_unsettled.is_some();
+        let has_backlog = self.group.finalization.first_unfinalized.is_some();
         match preimages::first_after(self.account, key, time, self.group.overlay) {
             Some(replaced) => replaced.map(Bytes::from),
-            None => {
-                self.group.settled_value(self.account, key, has_backlog).map(Bytes::copy_from_slice)
-            }
+            None => self
+                .group
+                .finalized_value(self.account, key, has_backlog)
+                .map(Bytes::copy_from_slice),
         }
     }
 }

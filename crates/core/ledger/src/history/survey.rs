@@ -4,15 +4,17 @@
 //! records add up to those, they are just what two copies have agreed on, whatever was written meanwhile.
 //!
 //! A group that has changed since the cut has those changes undone instead. A value that is replaced goes from its key
-//! to a standing, and from there to history, so looking in that order finds it. No sum covers such a reading.
+//! to a finalized value, and from there to history, so looking in that order finds it. No sum
+//! covers such a reading.
 
 use super::{
-    BALANCE, page, preimages,
-    settling::Standing,
+    BALANCE,
+    finalizing::FinalizedValue,
+    page, preimages,
     walk::{Met, Next, Place, walk},
 };
 use crate::{
-    Head, Sums, Totals,
+    ContentChecksum, Head, Totals,
     keys::{self, Account},
     overlay::{Overlay, Span},
     summary::Summary,
@@ -20,7 +22,7 @@ use crate::{
 use bytes::Bytes;
 use quillmark_model::{
     Applied, Data, GroupId,
-    section::{ENTRIES, NUMBERS, STANDINGS},
+    section::{ENTRIES, FINALIZED_VALUES, NUMBERS},
 };
 use quillmark_proto::{Cut, Finding, rules::RULES};
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,7 +78,7 @@ impl<'a> GroupSurvey<'a> {
             self.undo(keys, &mut values, &overlay)?;
             let latest = self.data.applied(self.group).filter(|it| it.copy == applied.copy)?;
             // Merges may drop what has expired at any moment.
-            let is_kept = Head::of(&latest)?.extent.kept_after <= time;
+            let is_kept = Head::of(&latest)?.bounds.kept_after <= time;
             let is_damaged = !adds_up && latest.position == applied.position;
             finding.is_proved = (is_kept && !is_damaged).then_some(false)?;
         }
@@ -88,7 +90,7 @@ impl<'a> GroupSurvey<'a> {
     }
 
     fn names(&mut self, head: Head, overlay: &Overlay<'_>) -> Option<Vec<Bytes>> {
-        let (mut names, mut found) = (BTreeSet::new(), Sums::default());
+        let (mut names, mut found) = (BTreeSet::new(), ContentChecksum::default());
         for (section, sum) in [(NUMBERS, head.sums.numbers()), (ENTRIES, head.sums.entries())] {
             if sum != 0 {
                 self.scan((section, MAX_LISTED_BYTES), &mut found, overlay, |account, _, _| {
@@ -111,7 +113,7 @@ impl<'a> GroupSurvey<'a> {
     ) -> Option<(Values, bool)> {
         let has_all_balances = Summary::decode(&applied.summary)?.numbers.has_all_balances;
         let entries = if keys[0] == BALANCE && has_all_balances { 0 } else { head.sums.entries() };
-        let (mut values, mut found) = (Values::new(), Sums::default());
+        let (mut values, mut found) = (Values::new(), ContentChecksum::default());
         // A promotion leaves no history, and moves a key in this direction.
         let sections =
             [(ENTRIES, entries != 0), (NUMBERS, entries != 0 || head.sums.numbers() != 0)];
@@ -128,14 +130,20 @@ impl<'a> GroupSurvey<'a> {
 
     /// Takes `values` back to the time of the cut.
     fn undo(&mut self, keys: [&[u8]; 2], values: &mut Values, overlay: &Overlay<'_>) -> Option<()> {
-        let (&Cut { time, ref account_prefix, .. }, unused) = (self.cut, &mut Sums::default());
-        self.scan((STANDINGS, MAX_SUMMED_BYTES), unused, overlay, |account, key, standing| {
-            if let Some(place) = keys.iter().position(|it| *it == key) {
-                let settled = Standing::decode(standing)?.value;
-                values.entry(account.into()).or_default()[place] = settled.map(Into::into);
-            }
-            Some(())
-        })?;
+        let (&Cut { time, ref account_prefix, .. }, unused) =
+            (self.cut, &mut ContentChecksum::default());
+        self.scan(
+            (FINALIZED_VALUES, MAX_SUMMED_BYTES),
+            unused,
+            overlay,
+            |account, key, finalized_value| {
+                if let Some(place) = keys.iter().position(|it| *it == key) {
+                    let finalized = FinalizedValue::decode(finalized_value)?.value;
+                    values.entry(account.into()).or_default()[place] = finalized.map(Into::into);
+                }
+                Some(())
+            },
+        )?;
         // Each account that has changed, and its balance if the first later page has that.
         let (mut changed, mut next) = (Vec::new(), Some(Place::default()));
         while let Some(from) = next {
@@ -173,7 +181,7 @@ impl<'a> GroupSurvey<'a> {
     fn scan(
         &mut self,
         (section, most): (u8, usize),
-        found: &mut Sums,
+        found: &mut ContentChecksum,
         overlay: &Overlay<'_>,
         mut visit: impl FnMut(&[u8], &[u8], &[u8]) -> Option<()>,
     ) -> Option<()> {

@@ -9,14 +9,14 @@ impl Ledger<'_> {
     pub(super) fn load(&mut self, account: Account<'_>, load: &[u8]) {
         let start = self.savepoint();
         let load = Load::decode(load)
-            .filter(|it| self.heading.is_second || !it.is_piece())
+            .filter(|it| self.header.is_second || !it.is_piece())
             .ok_or(Unloaded::Malformed);
         let loaded = load.and_then(|load| match self.summary.tally.has_intents() {
             true => Err(Unloaded::Mismatch),
             false => {
                 load.run(account, &mut self.history().1)?;
                 let keys = load.records.iter().filter(|it| !it.0.is_empty());
-                for (key, _) in keys.filter(|_| self.heading.is_third) {
+                for (key, _) in keys.filter(|_| self.header.is_third) {
                     promote(account, key, &mut self.summary.numbers, &mut self.overlay);
                 }
                 Ok(load.time)

@@ -1,8 +1,8 @@
-//! Which writes make history, and whether their changes must wait to settle.
+//! Which writes make history, and whether their changes must wait to be finalized.
 
 use super::Ledger;
 use crate::{
-    history::{Group, Label, News, Recorder, RoomToSettle, room_to_settle},
+    history::{Group, Label, RecentChanges, Recorder, RoomToFinalize, room_to_finalize},
     keys::Account,
     summary::Summary,
 };
@@ -10,8 +10,8 @@ use quillmark_model::METADATA_GROUP;
 use quillmark_proto::limits::RESTORE_ACCOUNT;
 
 impl<'a> Ledger<'a> {
-    /// Whether a plain write to this account makes a change. While others wait to settle it must,
-    /// or their running balances would lack it.
+    /// Whether a plain write to this account makes a change. While others wait to be finalized it
+    /// must, or their running balances would lack it.
     pub(super) fn keeps_history(&self, account: Account<'_>) -> bool {
         let is_own =
             account.name == RESTORE_ACCOUNT.as_bytes() || self.overlay.group() == METADATA_GROUP;
@@ -20,20 +20,20 @@ impl<'a> Ledger<'a> {
 
     /// Whether a plain write may lose its change at once. It is not known which accounts have had transactions.
     pub(super) fn may_forgo(&self) -> bool {
-        self.heading.is_short && !self.summary.extent.has_transacted && !self.must_defer()
+        self.header.is_short && !self.summary.bounds.has_transacted && !self.must_defer()
     }
 
     /// Whether a change at the group's next time could yet be overtaken, or would overtake others.
     pub(super) fn must_defer(&self) -> bool {
-        let settlement = &self.summary.settlement;
+        let finalization = &self.summary.finalization;
         self.summary.tally.has_intents()
-            || settlement.first_unsettled.is_some()
-            || self.recorder.as_ref().is_some_and(|it| it.has_unsettled(settlement))
+            || finalization.first_unfinalized.is_some()
+            || self.recorder.as_ref().is_some_and(|it| it.has_unfinalized(finalization))
     }
 
     /// Makes a change of the operations that have just run.
     pub(super) fn record(&mut self, account: Account<'_>, label: Label<'_>, is_deferred: bool) {
-        let is_second = self.heading.is_second;
+        let is_second = self.header.is_second;
         match self.history() {
             (recorder, mut group) if is_deferred => {
                 recorder.defer(account, label, is_second, &mut group)
@@ -49,10 +49,11 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Must come after each entry's requests, once the oldest vote is known. Prunes settle what it leaves.
+    /// Must come after each entry's requests, once the oldest vote is known. Prunes finalize what
+    /// it leaves.
     pub(super) fn close_history(&mut self) {
         let weight = self.weight;
-        if self.recorder.is_some() || self.summary.settlement.first_unsettled.is_some() {
+        if self.recorder.is_some() || self.summary.finalization.first_unfinalized.is_some() {
             let oldest_vote = self.summary.tally.oldest_vote();
             let (recorder, mut group) = self.history();
             recorder.close(oldest_vote, weight, &mut group);
@@ -60,25 +61,25 @@ impl<'a> Ledger<'a> {
     }
 
     /// See [`Findings`](crate::Findings).
-    pub(crate) fn owed_settling(&self) -> Option<RoomToSettle> {
-        let Summary { settlement, tally, .. } = &self.summary;
-        let times = settlement.first_unsettled?..tally.oldest_vote().unwrap_or(u64::MAX);
-        (!times.is_empty()).then(|| room_to_settle(times, &self.overlay))
+    pub(crate) fn owed_finalizing(&self) -> Option<RoomToFinalize> {
+        let Summary { finalization, tally, .. } = &self.summary;
+        let times = finalization.first_unfinalized?..tally.oldest_vote().unwrap_or(u64::MAX);
+        (!times.is_empty()).then(|| room_to_finalize(times, &self.overlay))
     }
 
-    /// Has the present entry keep its [`News`].
-    pub(crate) fn gather_news(&mut self) {
-        self.recorder.get_or_insert_default().news_after = Some(self.summary.extent.last_change);
+    /// Has the present entry keep its [`RecentChanges`].
+    pub(crate) fn gather_recent_changes(&mut self) {
+        self.recorder.get_or_insert_default().recent_after = Some(self.summary.bounds.last_change);
     }
 
-    pub(crate) fn news(&self) -> Option<Box<News>> {
-        self.recorder.as_ref()?.news(self.summary.extent.last_change)
+    pub(crate) fn recent(&self) -> Option<Box<RecentChanges>> {
+        self.recorder.as_ref()?.recent(self.summary.bounds.last_change)
     }
 
     pub(super) fn history(&mut self) -> (&mut Recorder, Group<'_, 'a>) {
         let Ledger { overlay, summary, recorder, .. } = self;
-        let (settlement, extent) = (&mut summary.settlement, &mut summary.extent);
-        let group = Group { overlay, settlement, extent, numbers: summary.numbers };
+        let (finalization, bounds) = (&mut summary.finalization, &mut summary.bounds);
+        let group = Group { overlay, finalization, bounds, numbers: summary.numbers };
         (recorder.get_or_insert_default(), group)
     }
 }

@@ -3,13 +3,13 @@
 use super::{ENTRY, Ledger};
 use crate::{
     EncodedReply, Oversized, Step, Write,
+    dedup::{Identity, Recall},
     entry::OpRef,
     format::SIGNED_VERSION,
     history::{self, Label, Parties},
     keys::Account,
     numbers::NumberNames,
     operations::{self, Context, Ending},
-    outcomes::{Identity, Recall},
     overlay::Savepoint,
     reply, transactions,
 };
@@ -63,7 +63,7 @@ impl Ledger<'_> {
         let is_superseded = (1..self.summary.restore_epoch).contains(&write.restore_epoch);
         self.summary.restore_epoch = self.summary.restore_epoch.max(write.restore_epoch);
         let account = Account::new(write.account);
-        let is_strong = self.heading.is_second;
+        let is_strong = self.header.is_second;
         let other = &|| Identity::of(write, account, !is_strong);
         let identity = Identity::of(write, account, is_strong);
         if identity.as_ref().is_some_and(|identity| self.has_run(identity, other)) {
@@ -111,7 +111,7 @@ impl Ledger<'_> {
     /// The time of the next write. It is 0 until an entry has had one.
     pub(crate) fn next_time(&self) -> u64 {
         let last = self.summary.time;
-        self.heading.time.max(last.saturating_add(u64::from(last != 0)))
+        self.header.time.max(last.saturating_add(u64::from(last != 0)))
     }
 
     pub(super) fn savepoint(&self) -> (Savepoint, NumberNames) {
@@ -124,26 +124,26 @@ impl Ledger<'_> {
         self.summary.numbers = numbers;
     }
 
-    /// See [`operations::run`]. They leave a trail if they are given a limit for it.
+    /// See [`operations::run`]. They note their changed keys if they are given a limit for those.
     pub(crate) fn run_operations<'b>(
         &mut self,
         account: (Account<'b>, Context<'b>),
         ops: impl Iterator<Item = OpRef<'b>>,
         max_replaced_bytes: Option<usize>,
     ) -> Ending {
-        let Ledger { overlay, summary, encoded, recorder, heading, .. } = self;
-        let trail = max_replaced_bytes.map(|most| {
-            let trail = &mut recorder.get_or_insert_default().trail;
-            trail.begin(most);
-            trail.sums_adds = heading.is_third;
-            trail
+        let Ledger { overlay, summary, encoded, recorder, header, .. } = self;
+        let changed_keys = max_replaced_bytes.map(|most| {
+            let changed_keys = &mut recorder.get_or_insert_default().changed_keys;
+            changed_keys.begin(most);
+            changed_keys.sums_adds = header.is_third;
+            changed_keys
         });
         operations::run(
             account,
             ops,
             overlay,
-            (&mut summary.numbers, heading.is_third),
-            trail,
+            (&mut summary.numbers, header.is_third),
+            changed_keys,
             encoded,
         )
     }
@@ -195,7 +195,7 @@ impl Ledger<'_> {
         };
         reply::finish(&mut self.encoded, version, time);
         let recorder = self.recorder.as_ref().filter(|_| is_kept && ending == Ending::Changed);
-        let replaced = recorder.map_or(0, |it| it.trail.replaced_bytes());
+        let replaced = recorder.map_or(0, |it| it.changed_keys.replaced_bytes());
         let stored = write.id.map_or(0, |_| self.encoded.len());
         let reply_bytes = stored + replaced.saturating_sub(USUAL_REPLACED_BYTES);
         let fits = |bytes: usize| {

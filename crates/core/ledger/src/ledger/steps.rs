@@ -2,25 +2,26 @@
 
 use super::{Ledger, requests::USUAL_REPLACED_BYTES};
 use crate::{
-    Answer, Collection, Credit, EncodedReply, Errand, Expiry, Oversized, Payee, Promotion,
-    STANDING_TERM_NANOS, Stretch, Trace, Traced, Work,
+    Answer, Collection, Credit, EncodedReply, Expiry, HistoryRpc, LookupResult, OutcomeLookup,
+    Oversized, Payee, Promotion, STANDING_TERM_NANOS, TimeRange, Work,
+    content_checksum::weight,
+    dedup::Identity,
     draft::chain,
     entry::OpRef,
-    history::{Label, Parties, has_change_after, visit_settled},
+    history::{Label, Parties, has_change_after, visit_finalized},
     keys::Account,
     operations::{Context, Ending},
-    outcomes::Identity,
     overlay::Span,
     reply,
-    sums::weight,
-    transactions::{self, Books, Commit, Records},
+    transactions::{self, Commit, Records, TransactionStore},
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
 use quillmark_proto::{Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome};
 use std::collections::BTreeSet;
 
-/// For so long after its successor has run a request, a deposed leader may still have proposed it under a standing prepare.
+/// For so long after its recovery coordinator has run a request, a deposed leader may still have
+/// proposed it under a standing prepare.
 const DEPOSED_FOR_NANOS: u64 = 3 * STANDING_TERM_NANOS;
 
 impl Ledger<'_> {
@@ -40,7 +41,7 @@ impl Ledger<'_> {
     pub(crate) fn note_revival(&mut self) {
         if self.overlay.group() != METADATA_GROUP {
             let mut tally = self.summary.tally;
-            transactions::note_revival(self.summary.time.max(self.heading.time), &mut tally, self);
+            transactions::note_revival(self.summary.time.max(self.header.time), &mut tally, self);
             self.summary.tally = tally;
         }
     }
@@ -58,7 +59,7 @@ impl Ledger<'_> {
     /// Has the state hash cover something that was read, and may leave no trace in a reply or in
     /// the sums.
     fn note_ground(&self, hash: impl FnOnce() -> u64) {
-        if self.heading.is_second {
+        if self.header.is_second {
             self.grounds.set(self.grounds.get().wrapping_add(hash()));
         }
     }
@@ -69,7 +70,7 @@ impl Ledger<'_> {
         let ops = leg.ops.iter().map(OpRef::from);
         self.run_operations(self.at_vote(leg), ops, replaces.then_some(0));
         let recorder = self.recorder.as_ref().filter(|_| replaces);
-        self.moved_bytes += recorder.map_or(0, |it| it.trail.replaced_bytes());
+        self.moved_bytes += recorder.map_or(0, |it| it.changed_keys.replaced_bytes());
         self.roll_back(start);
     }
 
@@ -134,14 +135,14 @@ impl Records for Ledger<'_> {
         reply
     }
 
-    fn read_changes(&mut self, stretch: &Stretch) -> Reply {
-        let times = (self.summary.final_through(), self.summary.extent.last_change);
-        let excerpt = stretch.read(times, &self.overlay);
-        excerpt.map_or_else(Reply::from, |it| Errand::reply(&it, self.summary.time))
+    fn read_changes(&mut self, time_range: &TimeRange) -> Reply {
+        let times = (self.summary.final_through(), self.summary.bounds.last_change);
+        let excerpt = time_range.read(times, &self.overlay);
+        excerpt.map_or_else(Reply::from, |it| HistoryRpc::reply(&it, self.summary.time))
     }
 
-    fn trace(&self, trace: Trace) -> Traced {
-        trace.follow(&self.overlay)
+    fn lookup(&self, lookup: OutcomeLookup) -> LookupResult {
+        lookup.follow(&self.overlay)
     }
 
     fn is_unchanged(&self, account: &[u8], time: u64) -> bool {
@@ -166,17 +167,18 @@ impl Records for Ledger<'_> {
     }
 }
 
-impl Books for Ledger<'_> {
+impl TransactionStore for Ledger<'_> {
     fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
         self.overlay.overwrite(key, old.map_or(0, |old| weight(key, old)), new);
     }
 
     fn commit(&mut self, commit: Commit<'_>) {
-        // Only after a recovery that has lost votes could it be earlier. What has settled is final.
+        // Only after a recovery that has lost votes could it be earlier. Finalized history never
+        // changes.
         let Commit { accounts, transact, first_account, ref id, outbox, owed, .. } = commit;
         let (memo, caller) = (&transact.memo, transact.caller.as_bytes());
         let (mut parties, mut listed) = (Parties::default(), Vec::new());
-        if self.heading.is_third {
+        if self.header.is_third {
             parties = Parties { caller, first_account, legs: &[] };
             if commit.legs.first().is_some_and(|it| it.account == first_account) {
                 listed = std::mem::take(&mut self.history().0.listed_legs);
@@ -201,7 +203,7 @@ impl Books for Ledger<'_> {
             let ending = self.run_operations((account, decided_at(time)), ops, Some(usize::MAX));
             // Its vote and its locks have made sure of that. An earlier release's entry keeps the effect that it had.
             self.insist(
-                ending == Ending::Changed || !self.heading.is_third,
+                ending == Ending::Changed || !self.header.is_third,
                 "the account of a decided leg",
             );
             if ending == Ending::Changed {
@@ -260,11 +262,12 @@ impl Books for Ledger<'_> {
         Answer::Credits(credits, next)
     }
 
-    fn has_unsettled(&mut self, id: &[u8], time: u64) -> bool {
+    fn has_unfinalized(&mut self, id: &[u8], time: u64) -> bool {
         let (recorder, group) = self.history();
         let mut is_found = false;
-        recorder
-            .visit_unsettled(time, &group, &mut |_, it| is_found |= (it.time, it.id) == (time, id));
+        recorder.visit_unfinalized(time, &group, &mut |_, it| {
+            is_found |= (it.time, it.id) == (time, id)
+        });
         is_found
     }
 
@@ -274,13 +277,13 @@ impl Books for Ledger<'_> {
         let mut note = |it: Label<'_>| made.extend(it.id.try_into().ok().map(|id| (id, it.time)));
         let unconfirmed = credits.iter().find(|it| it.is_unconfirmed);
         let through = if unconfirmed.is_some() { u64::MAX } else { last.time };
-        recorder.visit_unsettled(through, &group, &mut |name, it| {
+        recorder.visit_unfinalized(through, &group, &mut |name, it| {
             if name == account {
                 note(it);
             }
         });
         if let Some(after) = unconfirmed.map(|it| it.time.saturating_sub(DEPOSED_FOR_NANOS)) {
-            visit_settled(Account::new(account), after, group.overlay, &mut note);
+            visit_finalized(Account::new(account), after, group.overlay, &mut note);
         }
         credits.retain(|&Credit { id, time, is_unconfirmed, .. }| {
             let (first, last) = match is_unconfirmed {
@@ -293,19 +296,19 @@ impl Books for Ledger<'_> {
 
     fn expire(&mut self, expiry: &Expiry) -> Reply {
         self.end_pages();
-        let (mut sums, is_third) = (self.summary.sums, self.heading.is_third);
+        let (mut sums, is_third) = (self.summary.sums, self.header.is_third);
         let next = expiry.run(&mut self.history().1, &mut sums, is_third);
         self.summary.sums = sums;
-        Errand::reply(&next, self.summary.time)
+        HistoryRpc::reply(&next, self.summary.time)
     }
 
     fn promote(&mut self, promotion: &Promotion) -> Reply {
         promotion.run(&mut self.summary.numbers, &mut self.overlay);
-        Errand::reply(&(), self.summary.time)
+        HistoryRpc::reply(&(), self.summary.time)
     }
 
     fn recall(&mut self, work: &Work) -> Option<Reply> {
-        let is_strong = self.heading.is_second;
+        let is_strong = self.header.is_second;
         let other = &|| Some(Identity::of_work(work, !is_strong));
         self.has_run(&Identity::of_work(work, is_strong), other)
             .then(|| EncodedReply(&self.encoded).decode())
@@ -333,6 +336,6 @@ impl Books for Ledger<'_> {
 
     fn remember(&mut self, work: &Work, reply: &Reply) {
         reply::encode(reply, &mut self.encoded);
-        self.keep_outcome(&Identity::of_work(work, self.heading.is_second));
+        self.keep_outcome(&Identity::of_work(work, self.header.is_second));
     }
 }

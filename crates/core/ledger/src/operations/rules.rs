@@ -4,7 +4,7 @@
 //! whose [names](crate::numbers) lack that key looks nothing up.
 //!
 //! Whatever changes rules or holds takes the write lock on the balance. So they cannot change under a pending
-//! post, and posts still commute. Only a vote checks them: a commit has no conditions.
+//! escrow add, and escrow adds still commute. Only a vote checks them: a commit has no conditions.
 
 use super::{Attempt, abort};
 use crate::{numbers, overlay::Slot};

@@ -2,9 +2,9 @@
 
 use super::{Run, Span};
 use crate::{
-    Sums,
-    lease::{Reusable, Shelf},
-    sums::{hash_key, weigh},
+    ContentChecksum,
+    content_checksum::{hash_key, weigh},
+    pool::{FreeList, Reusable},
 };
 use hashbrown::HashTable;
 use quillmark_model::{ChangeRef, PackedChanges};
@@ -190,7 +190,7 @@ impl Edits {
     }
 
     /// Packs the changes into `run`, and adds what they make of the sums to `sums`.
-    pub(crate) fn finish(&mut self, sums: &mut Sums, run: &mut Run) {
+    pub(crate) fn finish(&mut self, sums: &mut ContentChecksum, run: &mut Run) {
         let (mut changed, mut size) = (std::mem::take(&mut self.changed), 0);
         for (at, it) in self.keys.iter().enumerate() {
             let Some(old_weight) = it.old_weight else { continue };
@@ -237,9 +237,9 @@ fn front_of(key: &[u8]) -> u64 {
 }
 
 impl Reusable for Edits {
-    fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Edits> = const { Shelf::empty() });
-        &SHELF
+    fn free_list() -> &'static LocalKey<FreeList<Self>> {
+        thread_local!(static FREE_LIST: FreeList<Edits> = const { FreeList::empty() });
+        &FREE_LIST
     }
 
     #[inline]

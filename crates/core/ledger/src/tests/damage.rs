@@ -2,8 +2,8 @@
 
 use super::{Group, deposit, request};
 use crate::{
-    Audit, Cache, Cursor, CutReader, Head, Legibility, Load, Sums, account_of, is_well_formed,
-    revision,
+    Audit, Cache, ContentChecksum, Cursor, CutReader, Decodability, Head, Load, account_of,
+    is_well_formed, revision,
 };
 use bytes::Bytes;
 use quillmark_model::{
@@ -117,18 +117,18 @@ fn a_record_that_is_missing_is_found_to_be_with_or_without_an_index() {
 fn whichever_record_is_damaged_a_copy_gives_a_cut_once_the_illegible_ones_are_gone() {
     let mut group = Group::default();
     for time in [1_000, 2_000] {
-        group.heading.time = time;
+        group.header.time = time;
         group.run([Op::add("balance", 1, None), Op::put("no\0te", "text")]);
     }
     let (head, sound) =
         (Head::of(&group.head()).unwrap(), group.data.contents(0, CopyId::BOOTSTRAP));
     for (key, value) in &sound {
-        assert_eq!(Legibility::of(key, value, head.time), Legibility::Legible);
+        assert_eq!(Decodability::of(key, value, head.time), Decodability::Decodable);
         let keys = variants(key).filter(|it| it[0] == key[0]).map(|it| (it, value.to_vec()));
         for (bad_key, bad) in keys.chain(variants(value).map(|it| (key.clone(), it))) {
-            let (mut copy, mut sums) = (sound.clone(), Sums::default());
+            let (mut copy, mut sums) = (sound.clone(), ContentChecksum::default());
             copy.remove(key);
-            if Legibility::of(&bad_key, &bad, head.time) == Legibility::Legible {
+            if Decodability::of(&bad_key, &bad, head.time) == Decodability::Decodable {
                 copy.insert(bad_key.clone(), bad.into());
             }
             copy.iter().for_each(|(key, value)| sums.add(key, value));
@@ -146,9 +146,9 @@ fn whichever_record_is_damaged_a_copy_gives_a_cut_once_the_illegible_ones_are_go
 
 #[test]
 fn a_copy_cannot_do_without_a_cutoff_or_a_standing() {
-    for (section, key) in [(section::HISTORY, ""), (section::STANDINGS, "balance")] {
+    for (section, key) in [(section::HISTORY, ""), (section::FINALIZED_VALUES, "balance")] {
         let key = crate::keys::Account::new(b"shop").key_in(section, key.as_bytes());
-        assert_eq!(Legibility::of(&key, &[0xff], u64::MAX), Legibility::Ruinous);
+        assert_eq!(Decodability::of(&key, &[0xff], u64::MAX), Decodability::Corrupting);
     }
 }
 
@@ -177,7 +177,7 @@ fn shown(copy: &BTreeMap<Vec<u8>, Bytes>, head: Head, time: Option<u64>) -> Reco
 fn whichever_record_is_damaged_the_other_accounts_are_read_and_the_rest_can_be_loaded() {
     let mut group = Group::default();
     for time in [1_000, 2_000] {
-        group.heading.time = time;
+        group.header.time = time;
         let write = request([Op::add("balance", 1, None), Op::put("no\0te", "text")]);
         group.apply(
             0,
@@ -201,7 +201,7 @@ fn whichever_record_is_damaged_the_other_accounts_are_read_and_the_rest_can_be_l
             assert!(records.is_superset(&others), "{bad_key:?} at {time:?}");
             let time = time.unwrap_or(0);
             for [account, key, value] in records.difference(&others) {
-                if Legibility::is_restorable(account, key, value, time) {
+                if Decodability::is_restorable(account, key, value, time) {
                     let load = Load { records: vec![(key, value)], time, is_last: false }.to_op();
                     let load = Request {
                         account: account.clone().into(),

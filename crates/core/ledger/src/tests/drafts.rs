@@ -1,14 +1,14 @@
 //! Drafts, sums, state hashes and proofs.
 
 use super::*;
-use crate::{Adoption, Draft, Head, Proof, Sums, prove, weight_of};
+use crate::{Adoption, ContentChecksum, Draft, Head, Proof, prove, weight_of};
 use proptest::{collection::vec, prelude::*};
 use quillmark_model::{Entry, StateHash};
 
 /// A copy that holds its drafts until it is told to store them.
 struct Copy {
     data: MemoryData,
-    drafts: Vec<crate::Lease<Draft>>,
+    drafts: Vec<crate::Pooled<Draft>>,
     cache: Cache,
 }
 
@@ -38,12 +38,12 @@ impl Copy {
         let stack = Stack { data, group: 0, stored: &stored, drafts, is_careful: false };
         let (index, entry) =
             (stack.head().position.index + 1, command.to_entry(1, Default::default()));
-        let mut desk = stack.open(&mut self.cache);
+        let mut context = stack.open(&mut self.cache);
         if !may_wait {
-            desk.stay_in_memory();
+            context.stay_in_memory();
         }
         let (draft, findings) =
-            desk.draft(index, &entry, |_, it| replies.extend(it.map(EncodedReply::decode)))?;
+            context.draft(index, &entry, |_, it| replies.extend(it.map(EncodedReply::decode)))?;
         self.drafts.push(draft);
         Some((findings.state_hash, replies))
     }
@@ -64,7 +64,8 @@ impl Copy {
     }
 
     fn prove(&self) -> Proof {
-        let (contents, mut found) = (self.data.contents(0, CopyId::BOOTSTRAP), Sums::default());
+        let (contents, mut found) =
+            (self.data.contents(0, CopyId::BOOTSTRAP), ContentChecksum::default());
         contents.iter().for_each(|(key, value)| found.add(key, value));
         prove(&self.data.applied(0).unwrap(), found)
     }
@@ -199,7 +200,13 @@ fn no_changed_bit_of_an_entry_passes() {
     for command in [writes, Command::Prune(9), Command::Configure(membership)] {
         let good = command.to_entry(
             1,
-            crate::Heading { agreed, is_short: false, is_second: false, is_third: false, time: 5 },
+            crate::EntryHeader {
+                agreed,
+                is_short: false,
+                is_second: false,
+                is_third: false,
+                time: 5,
+            },
         );
         assert_eq!(Command::decode(&good).unwrap().command, command);
         assert!(Command::is_intact(&good) && Command::agreed_in(&good) == agreed);
@@ -238,10 +245,10 @@ fn two_reads_that_find_the_same_for_different_keys_have_different_checksums() {
     let mut copy = Copy::new();
     copy.write([Op::put("key", "value")]);
     let (data, stored) = (&copy.data, &copy.data.applied(0).unwrap());
-    let mut desk =
+    let mut context =
         Stack { data, group: 0, stored, drafts: &[], is_careful: false }.open(&mut copy.cache);
     let [one, other] = ["missing", "mossing"].map(|key| {
-        desk.read(&request([Op::get(key)])).map(|(it, sum)| (it.decode(), sum)).unwrap()
+        context.read(&request([Op::get(key)])).map(|(it, sum)| (it.decode(), sum)).unwrap()
     });
     assert!(one.0 == other.0 && one.1 != other.1);
 }

@@ -2,7 +2,7 @@
 
 use super::{Group, request};
 use crate::{
-    Attempt, Batch, Cache, Command, Heading, Prepare, Role, Stack, Step, Work, entry::OpRef,
+    Attempt, Batch, Cache, Command, EntryHeader, Prepare, Role, Stack, Step, Work, entry::OpRef,
     keys::Account, numbers::NumberNames, operations, overlay::Overlay,
 };
 use proptest::{collection::vec, prelude::*, sample::select};
@@ -12,7 +12,7 @@ use quillmark_proto::{Leg, Op, Request, Transact, reply::Outcome};
 const LARGE: usize = 64 << 10;
 
 fn keeping_history() -> Group {
-    Group { heading: Heading { time: 100, ..Heading::default() }, ..Group::default() }
+    Group { header: EntryHeader { time: 100, ..EntryHeader::default() }, ..Group::default() }
 }
 
 fn prepare(born: u64, legs: Vec<Leg>) -> Request {
@@ -52,7 +52,7 @@ fn a_write_beyond_its_allowance_stops_reading() {
     keys().for_each(|key| _ = group.run([Op::put(key, vec![7; LARGE])]));
     let batch = Batch::new(1, vec![request(Vec::from_iter(keys().map(Op::delete)))]);
     group.data.take_read_bytes();
-    assert!(group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data)[0].is_err());
+    assert!(group.apply_entry(Command::Writes(batch).to_entry(1, group.header).data)[0].is_err());
     let read = group.data.take_read_bytes();
     assert!(read < 32 * LARGE, "it read {read} bytes");
 }
@@ -109,21 +109,21 @@ proptest! {
         is_second: bool,
     ) {
         let mut group = keeping_history();
-        group.heading.is_second = is_second;
+        group.header.is_second = is_second;
         before.into_iter().for_each(|op| _ = group.run([op]));
         let mut batch = Batch::new(1, Vec::new());
         for (born, (ops, is_step)) in (1..).zip(writes) {
             batch.push(if is_step { prepare(born, vec![Leg::new("shop", ops)]) } else { request(ops) }, 0);
         }
-        let (entry, stored) = (Command::Writes(batch).to_entry(1, group.heading), &group.head());
+        let (entry, stored) = (Command::Writes(batch).to_entry(1, group.header), &group.head());
         let stack = Stack { data: &group.data, group: 0, stored, drafts: &[], is_careful: false };
         let [with, without] = [false, true].map(|stays_in_memory| {
             let mut cache = Cache::default();
-            let mut desk = stack.open(&mut cache);
+            let mut context = stack.open(&mut cache);
             if stays_in_memory {
-                desk.stay_in_memory();
+                context.stay_in_memory();
             }
-            desk.draft(stored.position.index + 1, &entry, |_, _| {}).map(|it| it.0.applied.summary.clone())
+            context.draft(stored.position.index + 1, &entry, |_, _| {}).map(|it| it.0.applied.summary.clone())
         });
         prop_assume!(without.is_some());
         prop_assert_eq!(with, without);

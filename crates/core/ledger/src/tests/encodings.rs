@@ -2,9 +2,9 @@
 
 use super::*;
 use crate::{
+    dedup::Identity,
     entry::{Body, Opened},
     keys::Account,
-    outcomes::Identity,
 };
 use proptest::{collection::vec, option, prelude::*};
 use prost::Message;

@@ -7,14 +7,14 @@ mod races;
 mod replay;
 
 use super::*;
-use crate::{Answer, Attempt, Counted, Prepare, Proof, Role, Step, Sums, Work, prove};
+use crate::{Answer, Attempt, ContentChecksum, Counted, Prepare, Proof, Role, Step, Work, prove};
 use quillmark_model::section::{ENTRIES, HISTORY, NUMBERS, PREIMAGES};
 use quillmark_proto::{Leg, Statement, StatementResult, Transact, op::Kind};
 
 /// Its first write has the time 100.
 fn keeping() -> Group {
     Group {
-        heading: Heading {
+        header: EntryHeader {
             agreed: None,
             is_short: false,
             is_second: false,
@@ -60,7 +60,8 @@ impl Group {
     }
 
     fn prove(&self) -> Proof {
-        let (contents, mut found) = (self.data.contents(0, CopyId::BOOTSTRAP), Sums::default());
+        let (contents, mut found) =
+            (self.data.contents(0, CopyId::BOOTSTRAP), ContentChecksum::default());
         contents.iter().for_each(|(key, value)| found.add(key, value));
         prove(&self.head(), found)
     }
@@ -86,9 +87,9 @@ fn each_write_gets_a_later_time_though_the_entries_times_go_back() {
     let mut group = keeping();
     let aborted = request([Op::expect("balance", "7"), Op::delete("balance")]);
     let mut replies = group.apply(1, vec![deposit(1, 9), aborted, deposit(2, 9)]);
-    group.heading.time = 50;
+    group.header.time = 50;
     replies.extend(group.apply(1, vec![deposit(3, 9), deposit(1, 9)]));
-    group.heading.time = 500;
+    group.header.time = 500;
     group.apply(1, Vec::new());
     replies.push(group.run([Op::get("balance")]));
     assert_eq!(Vec::from_iter(replies.iter().map(|it| it.time)), [100, 100, 101, 102, 100, 500]);
@@ -118,7 +119,7 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
     for _ in 0..2 {
         assert!(
             group.statement(0, 0).is_held()
-                && group.findings.owed_settling.map(|it| it.bytes()) == Some(0)
+                && group.findings.owed_finalizing.map(|it| it.bytes()) == Some(0)
         );
         group.apply(1, Vec::new());
     }
@@ -127,17 +128,17 @@ fn a_stuck_intent_holds_up_statements_but_no_payment_and_its_backlog_settles_in_
         (all.changes.len(), all.more, &all.values[0].value[..]),
         (1000, true, &b"1003000"[..])
     );
-    assert_eq!((group.sections(), group.findings.owed_settling), (vec![NUMBERS, HISTORY], None));
+    assert_eq!((group.sections(), group.findings.owed_finalizing), (vec![NUMBERS, HISTORY], None));
 }
 
 #[test]
 fn large_values_leave_the_backlog_only_in_entries_that_were_counted_for_them() {
     let mut group = keeping();
-    group.heading.is_second = true;
+    group.header.is_second = true;
     let apply = |group: &mut Group, request, allowance| {
         let mut batch = Batch::with_capacity(1, 1);
         batch.push(request, allowance);
-        let entry = Command::Writes(batch).to_entry(1, group.heading).data;
+        let entry = Command::Writes(batch).to_entry(1, group.header).data;
         group.apply_entry(entry).remove(0).unwrap();
         let contents = group.data.contents(0, CopyId::BOOTSTRAP).into_iter();
         contents
@@ -156,9 +157,9 @@ fn large_values_leave_the_backlog_only_in_entries_that_were_counted_for_them() {
     }
     let mut moved = apply(&mut group, resolve(0, None), 0);
     assert_eq!(moved, 0, "the end of an intent has moved what nobody counted");
-    while let Some(room) = group.findings.owed_settling.map(|it| it.bytes()) {
+    while let Some(room) = group.findings.owed_finalizing.map(|it| it.bytes()) {
         assert!(group.statement(0, 0).is_held() && room <= 4 << 20);
-        let more = apply(&mut group, crate::Errand::Pass.into_request(), room) - moved;
+        let more = apply(&mut group, crate::HistoryRpc::Pass.into_request(), room) - moved;
         assert!(more <= room + room / 16, "{more} for {room}");
         moved += more;
     }
@@ -197,7 +198,7 @@ fn a_write_that_moves_much_to_history_has_no_effect_until_it_is_allowed_to() {
     let delete = |group: &mut Group, allowance| {
         let mut batch = Batch::new(1, Vec::new());
         batch.push(request([Op::delete("large")]), allowance);
-        group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)
+        group.apply_entry(Command::Writes(batch).to_entry(1, group.header).data).remove(0)
     };
     let needed = delete(&mut group, 0).unwrap_err().reply_bytes;
     assert_eq!(told(group.statement(0, 0)).changes.len(), 1);
@@ -234,7 +235,7 @@ fn intents_may_move_only_so_much_to_history() {
             ),
             allowance,
         );
-        group.apply_entry(Command::Writes(batch).to_entry(1, group.heading).data).remove(0)
+        group.apply_entry(Command::Writes(batch).to_entry(1, group.header).data).remove(0)
     };
     let needed = delete(1, 0..256, 1 << 20).unwrap_err().reply_bytes as u32;
     assert!(matches!(Answer::of(&delete(1, 0..256, needed).unwrap()), Some(Answer::Vote(_))));

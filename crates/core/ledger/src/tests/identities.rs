@@ -37,7 +37,7 @@ fn another_write_under_a_used_id_is_invalid_though_it_has_the_same_hash() {
     {
         for is_second in [false, true] {
             let mut group = Group::default();
-            group.heading.is_second = is_second;
+            group.header.is_second = is_second;
             let refusal = group.apply(0, writes.to_vec())[1].refusal().map(|it| it.reason());
             // An entry of the first version must have the result that 0.3.0 gives it.
             assert_eq!(refusal, is_second.then_some(Reason::Invalid));
@@ -52,7 +52,7 @@ fn a_write_that_is_resent_across_an_upgrade_gets_its_first_reply() {
         let writes = Vec::from_iter((1..9).map(|id| deposit(id, 9)).chain([run(transact(b""))]));
         let mut group = Group::default();
         let [first, again] = [was_second, !was_second].map(|is_second| {
-            (group.heading.is_second, group.cache) = (is_second, <_>::default());
+            (group.header.is_second, group.cache) = (is_second, <_>::default());
             group.apply(0, writes.clone())
         });
         assert!(first.iter().all(|it| it.refusal().is_none()));

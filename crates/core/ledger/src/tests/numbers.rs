@@ -1,19 +1,20 @@
 //! A balance is stored among the numbers however it was written.
 
 use super::*;
-use crate::{ColdNumbers, Errand, Head, Load, Sums, keys};
+use crate::{ColdNumbers, ContentChecksum, Head, HistoryRpc, Load, keys};
 use quillmark_model::section::{ENTRIES, NUMBERS};
 use std::cell::RefCell;
 
 fn current() -> Group {
-    let heading = Heading { is_second: true, is_third: true, ..Heading::default() };
-    Group { heading, ..Group::default() }
+    let header = EntryHeader { is_second: true, is_third: true, ..EntryHeader::default() };
+    Group { header, ..Group::default() }
 }
 
 impl Group {
     /// The names of the keys in a section, once the copy has been seen to add up.
     fn keys_in(&self, section: u8) -> Vec<String> {
-        let (contents, mut sums) = (self.data.contents(0, CopyId::BOOTSTRAP), Sums::default());
+        let (contents, mut sums) =
+            (self.data.contents(0, CopyId::BOOTSTRAP), ContentChecksum::default());
         contents.iter().for_each(|(key, value)| sums.add(key, value));
         assert_eq!(Head::of(&self.head()).unwrap().sums, sums);
         let keys = contents.keys().filter(|key| key[0] == section);
@@ -23,7 +24,7 @@ impl Group {
     fn promotions(&self) -> Vec<Request> {
         let mut cold = ColdNumbers::of(&self.head());
         self.data.contents(0, CopyId::BOOTSTRAP).iter().for_each(|(key, it)| cold.add(key, it));
-        cold.into_errands().map(Errand::into_request).collect()
+        cold.into_history_rpcs().map(HistoryRpc::into_request).collect()
     }
 }
 
@@ -144,14 +145,14 @@ fn cold_reads_and_writes_wait_for_the_disk_once_for_many_keys() {
     let [reading, writing] = &[(); 2].map(|()| Cold::default());
     let stack = Stack { data: reading, group: 0, stored, drafts: &[], is_careful: false };
 
-    let (mut desk, reads) = (stack.open(&mut cache), requests(Op::get));
+    let (mut context, reads) = (stack.open(&mut cache), requests(Op::get));
     for place in 0..reads.len() {
-        desk.read_ahead(&reads[place..]);
-        desk.read(&reads[place]).unwrap();
+        context.read_ahead(&reads[place..]);
+        context.read(&reads[place]).unwrap();
     }
-    drop(desk);
+    drop(context);
     let entry = with_data(encode(Batch::new(0, requests(|key| Op::put(key, "value")))));
-    let desk = Stack { data: writing, ..stack }.open(&mut cache);
-    desk.draft(stored.position.index + 1, &entry, |_, _| ()).unwrap();
+    let context = Stack { data: writing, ..stack }.open(&mut cache);
+    context.draft(stored.position.index + 1, &entry, |_, _| ()).unwrap();
     assert_eq!([reading, writing].map(|it| it.waits.borrow().0), [2, 2]);
 }

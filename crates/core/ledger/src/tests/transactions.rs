@@ -3,8 +3,8 @@ mod standing;
 
 use super::{Group, last_result, request};
 use crate::{
-    Answer, Attempt, Batch, Command, Counted, Heading, Prepare, Role, Seen, Step, Trace, Traced,
-    Verdict, Work,
+    Answer, Attempt, Batch, Command, Counted, EntryHeader, LookupResult, OutcomeLookup, Prepare,
+    Role, Seen, Step, Verdict, Work,
 };
 use quillmark_model::{Change, Data, Entry, Membership, ReplicaId, StateHash};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact, refusal::Reason};
@@ -31,7 +31,7 @@ impl Group {
     }
 
     fn search(&mut self, through: u64) -> Reply {
-        self.read_step(Step::Search { through, from: Attempt::default() })
+        self.read_step(Step::ScanOrphans { through, from: Attempt::default() })
     }
 
     fn read_step(&mut self, step: Step) -> Reply {
@@ -43,8 +43,8 @@ impl Group {
     fn store(&mut self, entry: &Entry) {
         let (data, stored) = (&self.data, &self.head());
         let stack = crate::Stack { data, group: 0, stored, drafts: &[], is_careful: false };
-        let desk = stack.open(&mut self.cache);
-        let (draft, _) = desk.draft(stored.position.index + 1, entry, |_, _| {}).unwrap();
+        let context = stack.open(&mut self.cache);
+        let (draft, _) = context.draft(stored.position.index + 1, entry, |_, _| {}).unwrap();
         data.write_packed(0, &draft.applied, draft.changes());
         self.summary = draft.applied.summary.clone();
     }
@@ -78,7 +78,7 @@ fn a_group_takes_only_so_many_intents_and_bytes_and_takes_more_once_one_ends() {
 
 #[test]
 fn a_second_look_overlooks_other_accounts_but_no_change_to_its_own_though_that_was_undone() {
-    for is_unsettled in [false, true] {
+    for is_unfinalized in [false, true] {
         let mut group = Group::default();
         let put = |value: &'static str| request([Op::put("key", value)]);
         let legs = Transact {
@@ -89,9 +89,9 @@ fn a_second_look_overlooks_other_accounts_but_no_change_to_its_own_though_that_w
         group.step(Step::Forget(Vec::new()));
         group.apply(0, vec![put("1")]);
         let Reply { version, time, .. } =
-            group.read_step(Step::Look { legs: legs.clone(), reader: None });
-        let again = Step::LookAgain { legs, reader: None, seen: Seen { version, time } };
-        if is_unsettled {
+            group.read_step(Step::Read { legs: legs.clone(), reader: None });
+        let again = Step::ReadAgain { legs, reader: None, seen: Seen { version, time } };
+        if is_unfinalized {
             group.step(prepare(1, [Op::add("balance", 1, None)]));
         }
         group.apply(0, vec![Request { account: "neighbour".into(), ..put("2") }]);
@@ -153,7 +153,7 @@ fn a_trace_finds_a_commit_in_a_long_history_or_backlog_in_steps() {
         work
     };
     let mut pay = |born| {
-        // All later changes wait to settle.
+        // All later changes wait to be finalized.
         if born == 1_500 {
             group.step(prepare(9_999, [Op::add("balance", 1, None)]));
         }
@@ -161,17 +161,21 @@ fn a_trace_finds_a_commit_in_a_long_history_or_backlog_in_steps() {
     };
     let times = Vec::from_iter((1..=3_000).map(&mut pay));
     for (born, least_steps) in [(1, 1), (1_499, 2), (1_500, 2), (3_000, 4), (3_001, 4)] {
-        let (mut traced, mut steps) =
-            (Traced::More(Trace::new(&payment(born), "shop".into(), 1..=9_999)), 0);
-        while let Traced::More(next) = traced {
-            let Some(Answer::Traced(it)) = Answer::of(&group.read_step(Step::Trace(next))) else {
+        let (mut result, mut steps) =
+            (LookupResult::More(OutcomeLookup::new(&payment(born), "shop".into(), 1..=9_999)), 0);
+        while let LookupResult::More(next) = result {
+            let Some(Answer::LookupResult(it)) =
+                Answer::of(&group.read_step(Step::OutcomeLookup(next)))
+            else {
                 panic!()
             };
-            (traced, steps) = (it, steps + 1);
+            (result, steps) = (it, steps + 1);
         }
         assert_eq!(
-            traced,
-            times.get(born as usize - 1).map_or(Traced::Missing, |&it| Traced::Found(it))
+            result,
+            times
+                .get(born as usize - 1)
+                .map_or(LookupResult::Missing, |&it| LookupResult::Found(it))
         );
         assert!(steps >= least_steps, "{born}: {steps}");
     }
@@ -186,7 +190,8 @@ fn entries_of_the_second_cluster_version_and_their_results_are_as_in_the_sample(
     let writes = Command::Writes(Batch::new(1, vec![super::deposit(7, 9), intent]));
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
     for (time, command) in [(100, writes), (200, revival)] {
-        let entry = command.to_entry(1, Heading { time, is_second: true, ..Heading::default() });
+        let entry =
+            command.to_entry(1, EntryHeader { time, is_second: true, ..EntryHeader::default() });
         group.store(&entry);
         lines.push(format!("{:x}\n{:x}\n", entry.data, group.summary));
     }
@@ -198,30 +203,30 @@ fn a_home_that_has_retracted_its_vote_keeps_its_keys_and_commits_only_after_a_re
     let mut group = Group::default();
     let (work, role) = (work(1, [Op::put("note", "1")]), Role::Home { others: vec![] });
     let vote = group.step(Step::Prepare(Prepare { work, role }, vec![])).time;
-    let (retract, commit) =
-        (Step::Retract(attempt(1)), Step::Decide(attempt(1), Verdict::Commit(vec![vote, 1])));
+    let (withdraw_vote, commit) =
+        (Step::WithdrawVote(attempt(1)), Step::Decide(attempt(1), Verdict::Commit(vec![vote, 1])));
     let answers = |group: &mut Group| {
-        [&retract, &commit].map(|it| Answer::of(&group.step(it.clone())).unwrap())
+        [&withdraw_vote, &commit].map(|it| Answer::of(&group.step(it.clone())).unwrap())
     };
     assert_eq!(answers(&mut group), [Answer::Ended, Answer::Vote(vote)]);
     assert!(group.run([Op::put("note", "2")]).is_held());
-    let Some(Answer::Leftovers(found, _)) = Answer::of(&group.search(vote)) else { panic!() };
+    let Some(Answer::Orphans(found, _)) = Answer::of(&group.search(vote)) else { panic!() };
     assert!(found[0].votes.is_empty());
 
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-    let heading = Heading { time: 200, is_second: true, ..Heading::default() };
-    group.store(&revival.to_entry(1, heading));
+    let header = EntryHeader { time: 200, is_second: true, ..EntryHeader::default() };
+    group.store(&revival.to_entry(1, header));
     assert_eq!(answers(&mut group), [Answer::Vote(vote), Answer::Committed(vec![vote, 1])]);
 }
 
 #[test]
 fn an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after_the_commit() {
     for (time, balance) in [(150, "5"), (50, "0")] {
-        let heading = Heading { time: 100, is_second: true, ..Heading::default() };
-        let mut group = Group { heading, ..Group::default() };
+        let header = EntryHeader { time: 100, is_second: true, ..EntryHeader::default() };
+        let mut group = Group { header, ..Group::default() };
         group.step(prepare(1, [Op::add("balance", 5, None)]));
         let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-        group.store(&revival.to_entry(1, Heading { time: 200, ..heading }));
+        group.store(&revival.to_entry(1, EntryHeader { time: 200, ..header }));
         group.step(Step::Resolve(attempt(1), Some(Counted { time, vote: time })));
         assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), balance);
     }
@@ -234,7 +239,7 @@ proptest::proptest! {
     ) {
         let (mut group, mut open) = (Group::default(), BTreeMap::new());
         for (act, born, pause) in acts {
-            group.heading.time += pause;
+            group.header.time += pause;
             let home = Prepare { work: work(born, [Op::add("balance", 1, None)]), role: Role::Home { others: vec![] } };
             match (act, open.get(&born).copied()) {
                 (..4, None) => {
@@ -253,7 +258,7 @@ proptest::proptest! {
                 _ => {}
             }
             let through = open.range(born / 2..).next().map_or(0, |(_, it)| it.0);
-            let Some(Answer::Leftovers(found, None)) = Answer::of(&group.search(through)) else { panic!() };
+            let Some(Answer::Orphans(found, None)) = Answer::of(&group.search(through)) else { panic!() };
             let old = open.iter().filter(|(_, it)| it.0 <= through).map(|(&born, _)| born);
             assert_eq!(Vec::from_iter(found.iter().map(|it| it.attempt.born)), Vec::from_iter(old));
         }
@@ -267,8 +272,8 @@ fn state_hashes_after(
     last: &Request,
 ) -> [Option<StateHash>; 2] {
     damage.map(|change| {
-        let heading = Heading { is_second, ..Heading::default() };
-        let mut group = Group { heading, ..Group::default() };
+        let header = EntryHeader { is_second, ..EntryHeader::default() };
+        let mut group = Group { header, ..Group::default() };
         group.step(prepare(1, [Op::put("note", "1")]));
         group.data.write(0, &group.data.applied(0).unwrap(), &[change]);
         group.apply(0, vec![last.clone()]);

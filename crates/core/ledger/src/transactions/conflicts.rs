@@ -59,7 +59,7 @@ fn is_scan_held(account: &[u8], scan: &Scan, result: &OpResult, copy: &impl Reco
     if start < end {
         copy.scan(&start, &end, &mut |key, value| {
             let is_beyond = last.as_ref().is_some_and(|last| is_beyond(key, last));
-            let least = if is_beyond { Use::Delete } else { Use::Post };
+            let least = if is_beyond { Use::Delete } else { Use::EscrowAdd };
             is_held = decode::<Lock>(value, copy).is_none_or(|lock| lock.mode >= least);
             !is_held
         });

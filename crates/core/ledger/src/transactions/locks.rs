@@ -1,12 +1,14 @@
 //! What the intents of a group have reserved of one key.
 //!
-//! Reads share a key, and so do posts. A lock holds only totals, so a hot account's costs no more than any other's.
+//! This is two-phase locking with O'Neil's escrow method. An *escrow add* is a leg whose only
+//! operation on a key is one `Add`. It returns no sum, so such legs commute. Reads share a key, and
+//! so do escrow adds. A lock holds only totals, so a hot account's costs no more than any other's.
 //!
 //! Writes that do not conflict can get the same time, and an account's changes of one time must fit one reply and one
 //! write of a restore. Only those that are pending together can tie. So large legs also share a budget of their account's.
 
 use super::{
-    Books, Records, Tally, Work,
+    Records, Tally, TransactionStore, Work,
     records::{Slot, lock_key, locks_end},
 };
 use bytes::Bytes;
@@ -15,7 +17,7 @@ use quillmark_proto::{Add, Leg, Op, op::Kind, rules::BALANCE};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The most different floors among the posts that are pending on one key.
+/// The most different floors among the escrow adds that are pending on one key.
 const MAX_FLOORS: usize = 32;
 /// A leg is large if its change may exceed this.
 const SMALL_CHANGE_BYTES: usize = 2 << 10;
@@ -36,7 +38,7 @@ pub(super) enum Use {
     #[default]
     Read,
     /// Its only operation there is one Add.
-    Post,
+    EscrowAdd,
     Write,
     /// A write after which the key may be missing.
     Delete,
@@ -48,7 +50,8 @@ pub(super) struct Lock {
     holders: u32,
     /// The sum of their ranks.
     ranks: u128,
-    /// The sums of the negative posts, and of the positive ones. In a budget, the credits are bytes.
+    /// The sums of the negative escrow adds, and of the positive ones. In a budget, the credits are
+    /// bytes.
     debits: i128,
     credits: i128,
     /// How many of them have each floor.
@@ -59,7 +62,7 @@ pub(super) struct Lock {
 pub(super) struct Claim<'a> {
     pub(super) leg: u32,
     pub(super) key: &'a [u8],
-    pub(super) post: Option<&'a Add>,
+    pub(super) escrow_add: Option<&'a Add>,
     pub(super) lock: Option<Lock>,
     mode: Use,
     /// What it wants of a budget. It is 0 for a key.
@@ -80,8 +83,8 @@ impl Lock {
         rank >= self.ranks / u128::from(self.holders.max(1))
     }
 
-    /// Whether `add` and the pending posts keep their floors and stay in range, whichever of them
-    /// commit, and in any order. The key holds `balance`.
+    /// Whether `add` and the pending escrow adds keep their floors and stay in range, whichever of
+    /// them commit, and in any order. The key holds `balance`.
     pub(super) fn has_escrow_for(&self, add: &Add, balance: i64) -> bool {
         let least = self.debits.saturating_add(i128::from(balance) + i128::from(add.delta.min(0)));
         let most = self.credits.saturating_add(i128::from(balance) + i128::from(add.delta.max(0)));
@@ -91,7 +94,7 @@ impl Lock {
         least >= floor.into() && most <= i64::MAX.into() && add.floor.is_none_or(has_place)
     }
 
-    /// Whether the pending posts stay in range if the key comes to hold `number`.
+    /// Whether the pending escrow adds stay in range if the key comes to hold `number`.
     pub(super) fn stays_in_range(&self, number: i64) -> bool {
         [self.debits, self.credits]
             .iter()
@@ -104,10 +107,10 @@ impl Lock {
     }
 
     /// Counts one holder in, or with a `sign` of -1 out. A lock that was damaged must not overflow.
-    fn count(&mut self, sign: i32, rank: u128, post: Option<&Add>) {
+    fn count(&mut self, sign: i32, rank: u128, escrow_add: Option<&Add>) {
         self.holders = self.holders.saturating_add_signed(sign);
         self.ranks = self.ranks.wrapping_add_signed(rank as i128 * i128::from(sign));
-        let Some(&Add { delta, floor, .. }) = post else { return };
+        let Some(&Add { delta, floor, .. }) = escrow_add else { return };
         let total = if delta < 0 { &mut self.debits } else { &mut self.credits };
         *total = total.wrapping_add(i128::from(delta) * i128::from(sign));
         if let Some(floor) = floor {
@@ -125,9 +128,9 @@ impl<'a> Claim<'a> {
         tally: &Tally,
         copy: &impl Records,
     ) -> Vec<Claim<'a>> {
-        let claim = |leg, account: &[u8], key: &'a [u8], (mode, post)| {
+        let claim = |leg, account: &[u8], key: &'a [u8], (mode, escrow_add)| {
             let (slot, lock) = Slot::read(lock_key(account, key), tally.has_intents(), copy);
-            Claim { leg, key, post, lock, mode, bytes: 0, slot }
+            Claim { leg, key, escrow_add, lock, mode, bytes: 0, slot }
         };
         let mut claims = Vec::new();
         claims.extend(is_home.then(|| claim(u32::MAX, &[], &work.attempt.id, (Use::Write, None))));
@@ -139,7 +142,15 @@ impl<'a> Claim<'a> {
             if bytes > SMALL_CHANGE_BYTES && leg.writes() {
                 let (slot, lock) = Slot::read(locks_end(&leg.account), tally.has_intents(), copy);
                 let (mode, bytes) = (Use::Read, bytes as i128);
-                claims.push(Claim { leg: place, key: &[], post: None, lock, mode, bytes, slot });
+                claims.push(Claim {
+                    leg: place,
+                    key: &[],
+                    escrow_add: None,
+                    lock,
+                    mode,
+                    bytes,
+                    slot,
+                });
             }
         }
         claims
@@ -153,21 +164,21 @@ impl<'a> Claim<'a> {
         self.lock.as_ref().filter(|lock| lock.mode.conflicts_with(self.mode))
     }
 
-    pub(super) fn take(self, rank: u128, books: &mut impl Books) {
+    pub(super) fn take(self, rank: u128, store: &mut impl TransactionStore) {
         let mut lock = self.lock.unwrap_or(Lock { mode: self.mode, ..Lock::default() });
-        lock.count(1, rank, self.post);
+        lock.count(1, rank, self.escrow_add);
         lock.credits = lock.credits.wrapping_add(self.bytes);
-        self.slot.set(Some(&lock), books);
+        self.slot.set(Some(&lock), store);
     }
 
-    pub(super) fn release(self, rank: u128, books: &mut impl Books) {
-        let Some(mut lock) = books.demand(self.lock) else { return };
-        lock.count(-1, rank, self.post);
+    pub(super) fn release(self, rank: u128, store: &mut impl TransactionStore) {
+        let Some(mut lock) = store.demand(self.lock) else { return };
+        lock.count(-1, rank, self.escrow_add);
         lock.credits = lock.credits.wrapping_sub(self.bytes);
         let is_reserved = lock.debits != 0 || lock.credits != 0 || !lock.floors.is_empty();
         let is_sound = lock.debits <= 0 && lock.credits >= 0 && (lock.holders > 0 || !is_reserved);
-        books.insist(is_sound && lock.mode == self.mode, "the escrow of a lock");
-        self.slot.set(Some(&lock).filter(|it| it.holders > 0), books);
+        store.insist(is_sound && lock.mode == self.mode, "the escrow of a lock");
+        self.slot.set(Some(&lock).filter(|it| it.holders > 0), store);
     }
 }
 
@@ -178,13 +189,13 @@ fn uses(leg: &Leg) -> BTreeMap<&Bytes, (Use, Option<&Add>)> {
     }
     for (key, kind) in leg.ops.iter().filter_map(|op| op.key().zip(op.kind.as_ref())) {
         let alone = match kind {
-            Kind::Add(add) => (Use::Post, Some(add)),
+            Kind::Add(add) => (Use::EscrowAdd, Some(add)),
             Kind::Put(_) => (Use::Write, None),
             Kind::Delete(_) => (Use::Delete, None),
             _ => (Use::Read, None),
         };
         let joined = uses.get(key).map(|(earlier, _)| match alone.0.max(*earlier) {
-            Use::Post => (Use::Write, None),
+            Use::EscrowAdd => (Use::Write, None),
             mode => (mode, None),
         });
         uses.insert(key, joined.unwrap_or(alone));

@@ -1,12 +1,10 @@
-//! A group's share in transactions.
+//! A group's share in transactions: the participant's side of two-phase commit.
 //!
-//! Each group checks its legs, keeps them as an *intent*, and *votes* with its time. The first leg's group
-//! is the *home*, and the first decision in its log stands. Intents, their locks and decisions are keys of
-//! the copy, so snapshots, sums and state hashes cover them. The head counts them, so a group that
-//! has none looks nothing up.
+//! Each group checks its legs, keeps them as an *intent*, and *votes* with its ledger time. The
+//! first leg's group is the primary, which is called the *home*, and the first decision in its log
+//! stands. Intents, their locks and decisions are keys of the copy, so snapshots and checksums
+//! cover them. The head counts them, so a group that has none looks nothing up.
 
-mod books;
-mod cohorts;
 mod conflicts;
 mod decide;
 mod encoded;
@@ -17,8 +15,9 @@ mod records;
 mod revival;
 mod standing;
 mod step;
+mod store;
+mod vote_summary;
 
-pub(crate) use books::{Books, Commit, Records};
 pub(crate) use conflicts::is_held;
 pub use encoded::Encoded;
 pub use queries::{visit_intents, visit_intents_from};
@@ -30,78 +29,84 @@ pub use standing::{
     PayerGroups, Payment, PrepareId, RESENT_WITHIN_NANOS, Reconcile, STANDING_TERM_NANOS,
     StandingPrepare, Survey, Terms,
 };
-pub use step::{Answer, Attempt, Counted, Leftover, Prepare, Role, Seen, Step, Verdict, Work};
+pub use step::{Answer, Attempt, Counted, Orphan, Prepare, Role, Seen, Step, Verdict, Work};
+pub(crate) use store::{Commit, Records, TransactionStore};
 
-use crate::{Errand, Oversized};
+use crate::{HistoryRpc, Oversized};
 use quillmark_proto::{Op, Refusal, Reply, Request, op::Kind, refusal::Reason};
 
-/// Runs a step of an entry, at the time that `books` has just given it.
+/// Runs a step of an entry, at the time that `store` has just given it.
 pub(crate) fn run(
     step: &[u8],
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Reply, Oversized> {
     let step = Step::decode(step);
     match &step {
-        // A cut or a sweep raises the time of every group, which the manager need not hear of.
+        // A cut or a sweep raises the time of every group, which the transaction coordinator need
+        // not hear of.
         Some(Step::Forget(attempts)) if attempts.is_empty() => {}
         Some(Step::Collect(_)) => {}
         Some(Step::Pay(it)) if it.conclusion.is_none() => tally.has_paid = true,
         _ => tally.has_news = true,
     }
     let answer = match step {
-        Some(Step::Pay(payment)) => return standing::payment::pay(&payment, tally, books),
-        Some(Step::Open(prepare, asked_at)) => standing::open(&prepare, asked_at, tally, books),
-        Some(Step::Deposit(deposit)) => standing::deposit(&deposit, tally, books),
-        Some(Step::Seal(id)) => standing::seal(id, tally, books),
+        Some(Step::Pay(payment)) => return standing::payment::pay(&payment, tally, store),
+        Some(Step::Open(prepare, asked_at)) => standing::open(&prepare, asked_at, tally, store),
+        Some(Step::Deposit(deposit)) => standing::deposit(&deposit, tally, store),
+        Some(Step::Seal(id)) => standing::seal(id, tally, store),
         Some(Step::Collect(collection)) => {
-            books.raise_time(collection.fence);
-            let unconfirmed = standing::reconciliation::span(tally, books);
-            books.collect(&collection.marking(unconfirmed))
+            store.raise_time(collection.fence);
+            let unconfirmed = standing::reconciliation::span(tally, store);
+            store.collect(&collection.marking(unconfirmed))
         }
         Some(Step::Reconcile(step)) => {
-            return Ok(standing::reconciliation::run(step, tally, books));
+            return Ok(standing::reconciliation::run(step, tally, store));
         }
-        Some(Step::Run(work)) => return prepare::run_whole(&work, tally, books),
+        Some(Step::Run(work)) => return prepare::run_whole(&work, tally, store),
         Some(Step::Prepare(prepare, forgotten)) => {
-            decide::forget(&forgotten, tally, books);
-            return prepare::prepare(prepare, &[], tally, books);
+            decide::forget(&forgotten, tally, store);
+            return prepare::prepare(prepare, &[], tally, store);
         }
         Some(Step::Conclude(prepare, forgotten, votes)) => {
-            decide::forget(&forgotten, tally, books);
-            return prepare::prepare(prepare, &votes, tally, books);
+            decide::forget(&forgotten, tally, store);
+            return prepare::prepare(prepare, &votes, tally, store);
         }
-        Some(Step::Inquire(attempt)) => decide::inquire(attempt, tally, books),
-        Some(Step::Retract(attempt)) => decide::retract(attempt, tally, books),
-        Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, books),
-        Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, books),
-        Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, books),
-        Some(Step::Errand(Errand::Expire(expiry))) => return Ok(books.expire(&expiry)),
-        Some(Step::Errand(Errand::Promote(promotion))) => return Ok(books.promote(&promotion)),
-        Some(Step::Errand(Errand::Pass)) => Answer::Ended,
+        Some(Step::QueryStatus(attempt)) => decide::query_status(attempt, tally, store),
+        Some(Step::WithdrawVote(attempt)) => decide::withdraw_vote(attempt, tally, store),
+        Some(Step::Decide(attempt, verdict)) => decide::decide(attempt, verdict, tally, store),
+        Some(Step::Resolve(attempt, counted)) => decide::resolve(attempt, counted, tally, store),
+        Some(Step::Forget(attempts)) => decide::forget(&attempts, tally, store),
+        Some(Step::HistoryRpc(HistoryRpc::Expire(expiry))) => return Ok(store.expire(&expiry)),
+        Some(Step::HistoryRpc(HistoryRpc::Promote(promotion))) => {
+            return Ok(store.promote(&promotion));
+        }
+        Some(Step::HistoryRpc(HistoryRpc::Pass)) => Answer::Ended,
         _ => return Ok(malformed()),
     };
-    Ok(answer.at(books.time().max(tally.bar)))
+    Ok(answer.at(store.time().max(tally.abort_watermark)))
 }
 
 /// Answers a step that does not write.
-pub(crate) fn read(step: &[u8], tally: &Tally, books: &mut impl Records) -> Reply {
+pub(crate) fn read(step: &[u8], tally: &Tally, store: &mut impl Records) -> Reply {
     match Step::decode(step) {
-        Some(Step::Look { legs, .. }) => queries::look(&legs, tally, books),
-        Some(Step::LookAgain { legs, seen, .. }) => queries::look_again(&legs, seen, tally, books),
-        Some(Step::Search { through, from }) => {
-            queries::search(through, from, tally, books).at(books.time())
+        Some(Step::Read { legs, .. }) => queries::read_legs(&legs, tally, store),
+        Some(Step::ReadAgain { legs, seen, .. }) => {
+            queries::read_legs_again(&legs, seen, tally, store)
         }
-        Some(Step::ListStanding) => standing::list(tally, books),
-        Some(Step::Survey(account)) => standing::reads::survey(&account, tally, books),
+        Some(Step::ScanOrphans { through, from }) => {
+            queries::scan_orphans(through, from, tally, store).at(store.time())
+        }
+        Some(Step::ListStanding) => standing::list(tally, store),
+        Some(Step::Survey(account)) => standing::reads::survey(&account, tally, store),
         Some(Step::ReadAtMark { request, mark, stamp }) if is_plain_read(&request) => {
-            standing::reads::read_at_mark(&request, (mark, stamp), tally, books)
+            standing::reads::read_at_mark(&request, (mark, stamp), tally, store)
         }
-        Some(Step::Reconcile(Reconcile::Look(trace))) => {
-            standing::reconciliation::look(trace, tally, books)
+        Some(Step::Reconcile(Reconcile::Look(lookup))) => {
+            standing::reconciliation::look(lookup, tally, store)
         }
-        Some(Step::Trace(trace)) => queries::trace(trace, tally, books).at(books.time()),
-        Some(Step::Errand(Errand::Read(stretch))) => books.read_changes(&stretch),
+        Some(Step::OutcomeLookup(lookup)) => queries::lookup(lookup, tally, store).at(store.time()),
+        Some(Step::HistoryRpc(HistoryRpc::Read(time_range))) => store.read_changes(&time_range),
         _ => malformed(),
     }
 }

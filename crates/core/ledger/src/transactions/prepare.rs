@@ -1,7 +1,7 @@
 //! Checks a group's legs, and runs them at once or keeps them as an intent.
 
 use super::{
-    Answer, Books, Prepare, Role, Tally, Work, decide,
+    Answer, Prepare, Role, Tally, TransactionStore, Work, decide,
     locks::{Claim, Lock},
     records::Record,
 };
@@ -14,19 +14,19 @@ use quillmark_proto::{
 pub(super) fn run_whole(
     work: &Work,
     tally: &Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Reply, Oversized> {
-    if let Some(reply) = books.recall(work) {
+    if let Some(reply) = store.recall(work) {
         return Ok(reply);
     }
-    let claims = Claim::all(work, true, tally, books);
-    if let Some(objection) = objection(work, &claims, books) {
-        return remember_failure(work, objection, books);
+    let claims = Claim::all(work, true, tally, store);
+    if let Some(objection) = objection(work, &claims, store) {
+        return remember_failure(work, objection, store);
     }
-    books.allow_moves(work)?;
-    let reply = Reply::done(OpResult::default(), books.time());
-    books.commit(work.at(reply.time));
-    books.remember(work, &reply);
+    store.allow_moves(work)?;
+    let reply = Reply::done(OpResult::default(), store.time());
+    store.commit(work.at(reply.time));
+    store.remember(work, &reply);
     Ok(reply)
 }
 
@@ -36,36 +36,36 @@ pub(super) fn prepare(
     prepare: Prepare,
     other_votes: &[u64],
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Reply, Oversized> {
     let (work, is_home, time) =
-        (&prepare.work, matches!(prepare.role, Role::Home { .. }), books.time());
-    if let Some(reply) = is_home.then(|| books.recall(work)).flatten() {
+        (&prepare.work, matches!(prepare.role, Role::Home { .. }), store.time());
+    if let Some(reply) = is_home.then(|| store.recall(work)).flatten() {
         return Ok(reply);
     }
-    let (slot, earlier) = Record::find(work.attempt, tally, books);
+    let (slot, earlier) = Record::find(work.attempt, tally, store);
     if let Some(earlier) = earlier {
         return Ok(earlier.into_answer().at(time));
     }
-    if work.attempt.born <= tally.bar {
-        return Ok(Answer::Absent.at(time.max(tally.bar)));
+    if work.attempt.born <= tally.abort_watermark {
+        return Ok(Answer::Absent.at(time.max(tally.abort_watermark)));
     }
     if let Some(refusal) = refuse_if_full(tally) {
         return Ok(refusal);
     }
-    let (claims, version) = (Claim::all(work, is_home, tally, books), books.version());
-    let moved = match objection(work, &claims, books) {
-        Some(objection) if is_home => return remember_failure(work, objection, books),
+    let (claims, version) = (Claim::all(work, is_home, tally, store), store.version());
+    let moved = match objection(work, &claims, store) {
+        Some(objection) if is_home => return remember_failure(work, objection, store),
         Some(objection) => return Ok(objection),
-        None => books.allow_moves(work)?,
+        None => store.allow_moves(work)?,
     };
     if !other_votes.is_empty() {
         let decision = Record::new([&[time], other_votes].concat(), moved, prepare);
-        return Ok(decide::commit(slot, decision, tally, books).at(books.time()));
+        return Ok(decide::commit(slot, decision, tally, store).at(store.time()));
     }
-    claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
-    tally.insert(slot, &Record::new(vec![time], moved, prepare), books);
-    assert_eq!((books.version(), books.time()), (version, time), "a vote has made a change");
+    claims.into_iter().for_each(|claim| claim.take(work.rank(), store));
+    tally.insert(slot, &Record::new(vec![time], moved, prepare), store);
+    assert_eq!((store.version(), store.time()), (version, time), "a vote has made a change");
     Ok(Answer::Vote(time).at(time))
 }
 
@@ -77,11 +77,11 @@ pub(super) fn refuse_if_full(tally: &Tally) -> Option<Reply> {
 pub(super) fn remember_failure(
     work: &Work,
     reply: Reply,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Reply, Oversized> {
     if reply.refusal().is_none() {
-        books.allow(&reply)?;
-        books.remember(work, &reply);
+        store.allow(&reply)?;
+        store.remember(work, &reply);
     }
     Ok(reply)
 }
@@ -90,7 +90,7 @@ pub(super) fn remember_failure(
 pub(super) fn objection(
     work: &Work,
     claims: &[Claim<'_>],
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Option<Reply> {
     let held = |is_outranked| Some(Refusal::held(is_outranked).into());
     let obstacles = claims.iter().filter_map(Claim::obstacle);
@@ -98,20 +98,20 @@ pub(super) fn objection(
         return held(is_outranked);
     }
     for (place, leg) in work.legs() {
-        let failure = match books.try_leg(leg) {
+        let failure = match store.try_leg(leg) {
             Outcome::Aborted(aborted) => Some(aborted),
             _ => None,
         };
         for claim in claims.iter().filter(|claim| claim.leg == place) {
-            let Some((add, lock)) = claim.post.zip(claim.lock.as_ref()) else { continue };
+            let Some((add, lock)) = claim.escrow_add.zip(claim.lock.as_ref()) else { continue };
             let is_sure = match &failure {
                 Some(failure) => {
                     let mut ran = leg.ops.iter().take(failure.ops_that_read());
                     ran.all(|op| op.key().is_none_or(|key| key != claim.key))
                 }
                 None => {
-                    lock.has_escrow_for(add, balance(leg, Op::get(add.key.clone()), books))
-                        && keeps_rules(leg, add, lock, books)
+                    lock.has_escrow_for(add, balance(leg, Op::get(add.key.clone()), store))
+                        && keeps_rules(leg, add, lock, store)
                 }
             };
             if !is_sure {
@@ -120,27 +120,27 @@ pub(super) fn objection(
         }
         if let Some(failure) = failure {
             let outcome = Some(Outcome::Aborted(Aborted { leg: place, ..failure }));
-            return Some(Reply { outcome, time: books.time(), ..Reply::default() });
+            return Some(Reply { outcome, time: store.time(), ..Reply::default() });
         }
     }
     None
 }
 
-/// Whether a post keeps its account's floor and holds even if every pending debit commits. Those cannot
-/// rise while the lock is there, so it need not remember them.
-fn keeps_rules(leg: &Leg, add: &Add, lock: &Lock, books: &mut impl Books) -> bool {
+/// Whether an escrow add keeps its account's floor and holds even if every pending debit commits.
+/// Those cannot rise while the lock is there, so it need not remember them.
+fn keeps_rules(leg: &Leg, add: &Add, lock: &Lock, store: &mut impl TransactionStore) -> bool {
     if leg.currency.is_empty() || add.delta >= 0 || add.key != BALANCE {
         return true;
     }
     lock.debits_with(add.delta).is_some_and(|all| {
         let worst = Leg::new(leg.account.clone(), [Op::add(BALANCE, all, None)]);
-        matches!(books.try_leg(&worst.in_currency(leg.currency.clone())), Outcome::Done(_))
+        matches!(store.try_leg(&worst.in_currency(leg.currency.clone())), Outcome::Done(_))
     })
 }
 
 /// The number that `get` finds in a leg's account.
-fn balance(leg: &Leg, get: Op, books: &mut impl Books) -> i64 {
-    let Outcome::Done(done) = books.try_leg(&Leg::new(leg.account.clone(), [get])) else {
+fn balance(leg: &Leg, get: Op, store: &mut impl TransactionStore) -> i64 {
+    let Outcome::Done(done) = store.try_leg(&Leg::new(leg.account.clone(), [get])) else {
         return 0;
     };
     let number = |text: &[u8]| str::from_utf8(text).ok()?.parse().ok();

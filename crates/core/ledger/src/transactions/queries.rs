@@ -1,25 +1,23 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Leftover, Prepare, Records, Role, Seen, Tally,
-    cohorts::Cohorts,
-    is_held,
+    Answer, Attempt, Orphan, Prepare, Records, Role, Seen, Tally, is_held,
     records::{Record, attempt_key, decode},
     revival::revived_at,
+    vote_summary::VoteSummary,
 };
-use crate::reply;
-use crate::{Scanner, Trace, Traced};
+use crate::{LookupResult, OutcomeLookup, Scanner, reply};
 use quillmark_proto::{Intent, LegResult, OpResult, Refusal, Reply, Transact, reply::Outcome};
 
-/// A page of a search ends once it has read this much.
+/// A page of an orphan scan ends once it has read this much.
 pub(super) const PAGE_BYTES: usize = 64 << 10;
 
 /// Reads some legs at one instant. The reply has the group's version.
-pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records) -> Reply {
-    let (mut legs, time) = (Vec::new(), books.time());
+pub(super) fn read_legs(transact: &Transact, tally: &Tally, store: &mut impl Records) -> Reply {
+    let (mut legs, time) = (Vec::new(), store.time());
     for leg in &transact.legs {
-        let outcome = books.try_leg(leg);
-        if tally.has_intents() && is_held((&leg.account, &leg.ops, &[]), &outcome, books) {
+        let outcome = store.try_leg(leg);
+        if tally.has_intents() && is_held((&leg.account, &leg.ops, &[]), &outcome, store) {
             return Refusal::held(false).into();
         }
         let Outcome::Done(done) = outcome else {
@@ -31,30 +29,35 @@ pub(super) fn look(transact: &Transact, tally: &Tally, books: &mut impl Records)
         }
     }
     Reply {
-        version: books.version(),
+        version: store.version(),
         ..Reply::done(OpResult { legs, ..OpResult::default() }, time)
     }
 }
 
 /// The same, but writes to other accounts do not count. No intent was in the way of what was `seen`, so whatever
 /// has changed that since has a later time.
-pub(super) fn look_again(
+pub(super) fn read_legs_again(
     transact: &Transact,
     seen: Seen,
     tally: &Tally,
-    books: &mut impl Records,
+    store: &mut impl Records,
 ) -> Reply {
-    let mut reply = look(transact, tally, books);
+    let mut reply = read_legs(transact, tally, store);
     if reply.version > seen.version
-        && transact.legs.iter().all(|leg| books.is_unchanged(&leg.account, seen.time))
+        && transact.legs.iter().all(|leg| store.is_unchanged(&leg.account, seen.time))
     {
         reply.version = seen.version;
     }
     reply
 }
 
-pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
-    let (mut leftovers, mut next, mut bytes) = (Vec::new(), None, 0);
+pub(super) fn scan_orphans(
+    through: u64,
+    from: Attempt,
+    tally: &Tally,
+    copy: &impl Records,
+) -> Answer {
+    let (mut orphans, mut next, mut bytes) = (Vec::new(), None, 0);
     let (mut start, revival) = (attempt_key(from), revived_at(tally, copy));
     for births in tally.births(through, copy) {
         let (least, born) = births.into_inner();
@@ -66,12 +69,12 @@ pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
             if bytes > PAGE_BYTES {
                 next = Some(attempt);
             } else if record.own_vote() <= through {
-                let traces = revival.and_then(|time| record.traces(time));
+                let lookups = revival.and_then(|time| record.lookups(time));
                 let (role, mut votes) = (record.prepare.role, record.votes);
-                if record.is_retracted && traces.is_none() {
+                if record.is_vote_withdrawn && lookups.is_none() {
                     votes.clear();
                 }
-                leftovers.push((Leftover { attempt, role, votes }, traces));
+                orphans.push((Orphan { attempt, role, votes }, lookups));
             }
             bytes += value.len();
             next.is_none()
@@ -82,16 +85,16 @@ pub(super) fn search(through: u64, from: Attempt, tally: &Tally, copy: &impl Rec
         start = start.max(end);
     }
     match revival {
-        Some(_) => Answer::Inherited(leftovers, next),
-        None => Answer::Leftovers(leftovers.into_iter().map(|it| it.0).collect(), next),
+        Some(_) => Answer::Inherited(orphans, next),
+        None => Answer::Orphans(orphans.into_iter().map(|it| it.0).collect(), next),
     }
 }
 
-pub(super) fn trace(trace: Trace, tally: &Tally, copy: &impl Records) -> Answer {
-    let vote = Record::find(trace.attempt, tally, copy).1.and_then(|it| it.undecided());
-    match (copy.trace(trace), vote) {
-        (Traced::Missing | Traced::Expired, Some(vote)) => Answer::Vote(vote),
-        (traced, _) => Answer::Traced(traced),
+pub(super) fn lookup(lookup: OutcomeLookup, tally: &Tally, copy: &impl Records) -> Answer {
+    let vote = Record::find(lookup.attempt, tally, copy).1.and_then(|it| it.undecided());
+    match (copy.lookup(lookup), vote) {
+        (LookupResult::Missing | LookupResult::Expired, Some(vote)) => Answer::Vote(vote),
+        (result, _) => Answer::LookupResult(result),
     }
 }
 
@@ -116,9 +119,9 @@ pub fn visit_intents_from(
     born: u64,
     mut visit: impl FnMut(Intent) -> bool,
 ) -> Option<()> {
-    let (cohorts, mut revived_at, mut is_whole) = (Cohorts::Intents.key(), None, true);
-    scan(&cohorts, &[&cohorts[..], &[0]].concat(), &mut |_, value| {
-        revived_at = Cohorts::revival_in(value);
+    let (summary, mut revived_at, mut is_whole) = (VoteSummary::Intents.key(), None, true);
+    scan(&summary, &[&summary[..], &[0]].concat(), &mut |_, value| {
+        revived_at = VoteSummary::revival_in(value);
         false
     });
     let start = attempt_key(Attempt { born, ..Attempt::default() });
@@ -129,7 +132,7 @@ pub fn visit_intents_from(
             return true;
         };
         let Prepare { mut work, role } = record.prepare;
-        let witnesses = work.witnesses().cloned().collect();
+        let witnesses = work.lookup_accounts().cloned().collect();
         work.transact.legs.retain(|leg| !leg.ops.is_empty());
         visit(Intent {
             request_id: work.attempt.id.to_vec().into(),

@@ -6,9 +6,9 @@
 //! | `l`, an account, a key | The [lock](super::locks) on that key. With no account, on a request id. With no key, the budget of large legs. With an empty one, the lock on rules and holds. |
 //! | `c`, a time, a request id, an account | When that leg was [made late](super::standing::late_legs). With the time 0, when an [unconfirmed](super::standing::unconfirmed) credit was deposited. |
 //! | `s`, and `s` with an id | The terms of all [standing prepares](super::standing), and each of those |
-//! | `v`, and `d` | The [cohorts](super::cohorts) of the intents, and of the decisions |
+//! | `v`, and `d` | The [summaries](super::vote_summary) of the intents, and of the decisions |
 
-use super::{Attempt, Books, Prepare, Records, cohorts::Cohorts};
+use super::{Attempt, Prepare, Records, TransactionStore, vote_summary::VoteSummary};
 use crate::encoding::Writer;
 use quillmark_model::section::TRANSACTIONS;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
@@ -37,7 +37,7 @@ pub(crate) struct Tally {
     /// No intent's is earlier.
     oldest_vote: u64,
     /// No attempt that was born by this time is prepared any more.
-    pub(crate) bar: u64,
+    pub(crate) abort_watermark: u64,
     /// No credit that a standing prepare has yet to deposit is earlier. It is 0 if there is none. The summary stores it apart.
     #[serde(skip)]
     pub(crate) standing_from: u64,
@@ -76,7 +76,7 @@ pub(super) struct Record {
     pub(super) prepare: Prepare,
     /// It is stored only if it is set.
     #[serde(skip_serializing_if = "Not::not", deserialize_with = "flag_at_end")]
-    pub(super) is_retracted: bool,
+    pub(super) is_vote_withdrawn: bool,
 }
 
 /// A key of the section, and what it held when it was read.
@@ -118,7 +118,8 @@ impl Tally {
 
     /// When the attempts were born whose records may have been voted on by `through`, by their starts.
     pub(super) fn births(&self, through: u64, copy: &impl Records) -> Vec<RangeInclusive<u64>> {
-        let kinds = [(Cohorts::Intents, self.intents), (Cohorts::Decisions, self.decisions)];
+        let kinds =
+            [(VoteSummary::Intents, self.intents), (VoteSummary::Decisions, self.decisions)];
         let present = kinds.into_iter().filter(|&(_, count)| count > 0);
         let mut births: Vec<_> = present.flat_map(|(it, _)| it.births(through, copy)).collect();
         births.sort_unstable_by_key(|it| it.clone().into_inner());
@@ -132,43 +133,58 @@ impl Tally {
     }
 
     /// Stores a record in an empty slot.
-    pub(super) fn insert(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
-        books.insist(
+    pub(super) fn insert(
+        &mut self,
+        slot: Slot,
+        record: &Record,
+        store: &mut impl TransactionStore,
+    ) {
+        store.insist(
             slot.old.is_none(),
             "the record of an attempt that is voted on or decided twice",
         );
-        self.bytes = self.bytes.saturating_add(slot.set(Some(record), books) as u64);
+        self.bytes = self.bytes.saturating_add(slot.set(Some(record), store) as u64);
         let (vote, work) = (record.own_vote(), &record.prepare.work);
         if record.undecided().is_none() {
-            Cohorts::Decisions.join(vote, work.attempt.born, self.decisions == 0, books);
+            VoteSummary::Decisions.join(vote, work.attempt.born, self.decisions == 0, store);
             return self.decisions = self.decisions.saturating_add(1);
         }
-        Cohorts::Intents.join(vote, work.attempt.born, self.intents == 0, books);
+        VoteSummary::Intents.join(vote, work.attempt.born, self.intents == 0, store);
         self.room = self.room.saturating_add(record.room());
         self.oldest_vote = self.oldest_intent().unwrap_or(vote);
         self.intents = self.intents.saturating_add(1);
     }
 
     /// Stores a record with the same votes over the one that was found in a slot.
-    pub(super) fn update(&mut self, slot: Slot, record: &Record, books: &mut impl Books) {
+    pub(super) fn update(
+        &mut self,
+        slot: Slot,
+        record: &Record,
+        store: &mut impl TransactionStore,
+    ) {
         let others = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
-        self.bytes = others.saturating_add(slot.set(Some(record), books) as u64);
+        self.bytes = others.saturating_add(slot.set(Some(record), store) as u64);
     }
 
     /// Deletes the record that was found in a slot, and returns that slot.
-    pub(super) fn remove(&mut self, slot: Slot, record: &Record, books: &mut impl Books) -> Slot {
+    pub(super) fn remove(
+        &mut self,
+        slot: Slot,
+        record: &Record,
+        store: &mut impl TransactionStore,
+    ) -> Slot {
         assert!(slot.old.is_some(), "an intent or a decision has ended twice");
         let count = if record.undecided().is_some() { self.intents } else { self.decisions };
-        books.insist(count > 0, "the count of intents and decisions");
+        store.insist(count > 0, "the count of intents and decisions");
         self.bytes = self.bytes.saturating_sub(slot.old.as_ref().map_or(0, Vec::len) as u64);
-        slot.set(None::<&Record>, books);
+        slot.set(None::<&Record>, store);
         if let Some(vote) = record.undecided() {
-            self.oldest_vote = Cohorts::Intents.leave(vote, books).unwrap_or(0);
+            self.oldest_vote = VoteSummary::Intents.leave(vote, store).unwrap_or(0);
             self.room = self.room.saturating_sub(record.room());
             self.intents = self.intents.saturating_sub(1);
             self.has_released = true;
         } else {
-            Cohorts::Decisions.leave(record.own_vote(), books);
+            VoteSummary::Decisions.leave(record.own_vote(), store);
             self.decisions = self.decisions.saturating_sub(1);
         }
         Slot { old: None, ..slot }
@@ -177,7 +193,7 @@ impl Tally {
 
 impl Record {
     pub(super) fn new(votes: Vec<u64>, moved: u32, prepare: Prepare) -> Record {
-        Record { votes, moved, prepare, is_retracted: false }
+        Record { votes, moved, prepare, is_vote_withdrawn: false }
     }
 
     pub(super) fn find(
@@ -215,9 +231,13 @@ impl Slot {
     }
 
     /// Returns the size of what it has stored.
-    pub(super) fn set(&self, value: Option<&impl Serialize>, books: &mut impl Books) -> usize {
+    pub(super) fn set(
+        &self,
+        value: Option<&impl Serialize>,
+        store: &mut impl TransactionStore,
+    ) -> usize {
         let new = value.map(encode);
-        books.replace(&self.key, self.old.as_deref(), new.as_deref());
+        store.replace(&self.key, self.old.as_deref(), new.as_deref());
         new.map_or(0, |it| it.len())
     }
 }

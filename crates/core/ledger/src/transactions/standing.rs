@@ -1,9 +1,10 @@
 //! Standing prepares: a busy account's vote, given in advance, for all of one node's credits to it.
 //!
-//! This is two-phase commit with escrow, in which one prepare serves many transactions. It takes a post's lock on
-//! its key, with escrow for [`CREDIT_LIMIT`], so no credit under it can fail. The payer's entry then commits a
-//! payment by itself, and its change in history is the outbox. The credits follow in *deposits*, each of
-//! which says through what time it is complete. Until then the prepare counts as an intent, so nothing later settles.
+//! This is two-phase commit with escrow, in which one prepare serves many transactions. It takes an
+//! escrow add's lock on its key, with escrow for [`CREDIT_LIMIT`], so no credit under it can fail.
+//! The payer's entry then commits a payment by itself, and its change in history is the outbox. The
+//! credits follow in *deposits*, each of which says through what time it is complete. Until then
+//! the prepare counts as an intent, so nothing later is finalized.
 //!
 //! No payment under a prepare is dated after its *expiry*, which each deposit renews. So anyone can end one whose node
 //! has fallen silent: *seal* it, which stops the renewals, and collect its credits from the payers' groups.
@@ -24,7 +25,8 @@ pub use reads::{Credited, Mark, Survey};
 pub use reconciliation::Reconcile;
 
 use super::{
-    Answer, Attempt, Books, Records, Tally, Work, locks::Claim, prepare::objection, records::Slot,
+    Answer, Attempt, Records, Tally, TransactionStore, Work, locks::Claim, prepare::objection,
+    records::Slot,
 };
 use crate::Head;
 use bytes::Bytes;
@@ -141,9 +143,9 @@ impl List {
         self.all.iter().position(|it| it.id == id)
     }
 
-    fn write(mut self, tally: &mut Tally, books: &mut impl Books) {
+    fn write(mut self, tally: &mut Tally, store: &mut impl TransactionStore) {
         self.all.extend(self.reconciliation);
-        self.slot.set(Some(&self.all).filter(|it| !it.is_empty()), books);
+        self.slot.set(Some(&self.all).filter(|it| !it.is_empty()), store);
         let open = self.all.iter().map(|it| it.through.saturating_add(1));
         tally.standing_from = open.min().unwrap_or(0);
     }
@@ -180,9 +182,9 @@ pub(super) fn open(
     asked: &StandingPrepare,
     asked_at: u64,
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Answer {
-    let (mut list, work, time) = (List::read(tally, books), asked.work(), books.time());
+    let (mut list, work, time) = (List::read(tally, store), asked.work(), store.time());
     if let Some(place) = list.place_of(asked.id) {
         return Answer::Standing(list.all[place], Demand::None);
     }
@@ -190,33 +192,37 @@ pub(super) fn open(
     if time > asked_at.saturating_add(STANDING_TERM_NANOS) {
         return Answer::Absent;
     }
-    let claims = Claim::all(&work, false, tally, books);
+    let claims = Claim::all(&work, false, tally, store);
     if list.all.len() >= MOST_IN_GROUP
-        || objection(&work, &claims, books).is_some()
-        || !exists(&asked.payee, books)
+        || objection(&work, &claims, store).is_some()
+        || !exists(&asked.payee, store)
     {
         return Answer::Absent;
     }
-    claims.into_iter().for_each(|claim| claim.take(work.rank(), books));
-    Slot::read::<StandingPrepare>(key_of(asked.id), false, books).0.set(Some(asked), books);
+    claims.into_iter().for_each(|claim| claim.take(work.rank(), store));
+    Slot::read::<StandingPrepare>(key_of(asked.id), false, store).0.set(Some(asked), store);
     let (through, expiry) = (time - 1, time.saturating_add(STANDING_TERM_NANOS));
     let (is_sealed, is_inherited, credited) = Default::default();
     let terms = Terms { id: asked.id, through, expiry, is_sealed, is_inherited, credited };
     list.all.push(terms);
-    list.write(tally, books);
+    list.write(tally, store);
     Answer::Standing(terms, Demand::None)
 }
 
-fn exists(payee: &Payee, books: &mut impl Books) -> bool {
+fn exists(payee: &Payee, store: &mut impl TransactionStore) -> bool {
     let missing = Leg::new(payee.account.clone(), [Op::expect_missing(payee.key.clone())]);
-    matches!(books.try_leg(&missing), Outcome::Aborted(_))
+    matches!(store.try_leg(&missing), Outcome::Aborted(_))
 }
 
 /// Makes the credits that the group lacks, unless it lacks earlier ones too. It cannot be refused.
-pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Books) -> Answer {
-    let mut list = List::read(tally, books);
+pub(super) fn deposit(
+    deposit: &Deposit,
+    tally: &mut Tally,
+    store: &mut impl TransactionStore,
+) -> Answer {
+    let mut list = List::read(tally, store);
     let Some(place) = list.place_of(deposit.id) else { return Answer::Absent };
-    let Some((slot, mut prepare)) = StandingPrepare::read(deposit.id, books) else {
+    let Some((slot, mut prepare)) = StandingPrepare::read(deposit.id, store) else {
         return Answer::Absent;
     };
     let mut terms = list.all[place];
@@ -224,50 +230,51 @@ pub(super) fn deposit(deposit: &Deposit, tally: &mut Tally, books: &mut impl Boo
         return Answer::Standing(terms, Demand::None);
     }
     // The group's time stays beyond `through`, so that it never seems idle and final while the prepare stands.
-    books.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
-    let mut credits = books.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
+    store.raise_time(deposit.clock.max(deposit.through).saturating_add(1));
+    let mut credits = store.demand(Credit::all_in(&deposit.credits)).unwrap_or_default();
     credits.retain(|it| it.time > terms.through);
-    books.insist(terms.covers(&credits, deposit.through), "a deposit, or its standing prepare");
+    store.insist(terms.covers(&credits, deposit.through), "a deposit, or its standing prepare");
     if terms.is_sealed || credits.iter().any(|it| it.is_unconfirmed) {
-        // After a revival, a trace may have taken the payment for the commit of an earlier attempt, and made that leg.
-        books.drop_those_made(&prepare.payee.account, &mut credits);
+        // After a revival, an outcome lookup may have taken the payment for the commit of an
+        // earlier attempt, and made that leg.
+        store.drop_those_made(&prepare.payee.account, &mut credits);
     }
     let account = &prepare.payee.account;
-    credits.retain(|it| !unconfirmed::has_replaced((account, it.id, it.time), tally, books));
-    books.credit(&prepare.payee, &credits);
-    unconfirmed::note(account, &credits, tally, books);
+    credits.retain(|it| !unconfirmed::has_replaced((account, it.id, it.time), tally, store));
+    store.credit(&prepare.payee, &credits);
+    unconfirmed::note(account, &credits, tally, store);
     terms.count(&credits, deposit.through, deposit.mark);
     terms.through = terms.through.max(deposit.through);
     tally.has_released = true;
     if deposit.is_last {
         let work = prepare.work();
-        for claim in Claim::all(&work, false, tally, books) {
-            claim.release(work.rank(), books);
+        for claim in Claim::all(&work, false, tally, store) {
+            claim.release(work.rank(), store);
         }
-        slot.set(None::<&StandingPrepare>, books);
+        slot.set(None::<&StandingPrepare>, store);
         list.all.remove(place);
-        list.write(tally, books);
+        list.write(tally, store);
         return Answer::Absent;
     }
     if !terms.is_sealed {
-        terms.expiry = books.time().saturating_add(STANDING_TERM_NANOS);
+        terms.expiry = store.time().saturating_add(STANDING_TERM_NANOS);
         if let Some(payers) = &deposit.payers {
             prepare.payers.add_all(payers);
-            slot.set(Some(&prepare), books);
+            slot.set(Some(&prepare), store);
         }
     }
     list.all[place] = terms;
-    list.write(tally, books);
+    list.write(tally, store);
     Answer::Standing(terms, Demand::None)
 }
 
-pub(super) fn seal(id: PrepareId, tally: &mut Tally, books: &mut impl Books) -> Answer {
-    let mut list = List::read(tally, books);
+pub(super) fn seal(id: PrepareId, tally: &mut Tally, store: &mut impl TransactionStore) -> Answer {
+    let mut list = List::read(tally, store);
     let Some(place) = list.place_of(id) else { return Answer::Absent };
-    let Some((_, prepare)) = StandingPrepare::read(id, books) else { return Answer::Absent };
+    let Some((_, prepare)) = StandingPrepare::read(id, store) else { return Answer::Absent };
     list.all[place].is_sealed = true;
     let terms = list.all[place];
-    list.write(tally, books);
+    list.write(tally, store);
     Answer::Sealed(terms, Box::new(prepare))
 }
 
@@ -278,14 +285,14 @@ pub(super) fn list(tally: &Tally, copy: &impl Records) -> Reply {
 }
 
 /// Deposits and renewals may be among the entries that are lost. None was later than the `time` of the revival.
-pub(super) fn note_revival(time: u64, tally: &mut Tally, books: &mut impl Books) {
+pub(super) fn note_revival(time: u64, tally: &mut Tally, store: &mut impl TransactionStore) {
     if tally.standing_from == 0 {
         return;
     }
-    let mut list = List::read(tally, books);
+    let mut list = List::read(tally, store);
     for terms in &mut list.all {
         terms.expiry = terms.expiry.max(time.saturating_add(STANDING_TERM_NANOS));
         (terms.is_sealed, terms.is_inherited) = (true, true);
     }
-    list.write(tally, books);
+    list.write(tally, store);
 }

@@ -1,10 +1,11 @@
-//! What nodes ask of a group on behalf of a transaction, and what it answers.
+//! The transaction RPCs, called steps: what nodes ask of a group for a transaction, and what it
+//! answers.
 
 use super::{
     Commit, Demand, Deposit, Encoded, Mark, OwedLeg, Payment, PrepareId, Reconcile,
     StandingPrepare, Survey, Terms, encoded, records::encode,
 };
-use crate::{Collection, Errand, Trace, Traced};
+use crate::{Collection, HistoryRpc, LookupResult, OutcomeLookup};
 use bytes::Bytes;
 use prost::Message;
 use quillmark_model::{GroupId, IncarnationId, NodeId};
@@ -35,7 +36,7 @@ pub struct Work {
     /// The request's. The earliest goes first.
     pub deadline: u64,
     /// The memo and the group's legs. At home it has all the others too. Elsewhere it may have
-    /// [witnesses](Work::witnesses), as legs without operations.
+    /// [lookup accounts](Work::lookup_accounts), as legs without operations.
     pub transact: Encoded<Transact>,
     /// A bit for each of those legs that is this group's.
     pub own: u16,
@@ -89,7 +90,7 @@ pub enum Step {
     /// It also brings decisions to forget.
     Prepare(Prepare, Vec<Attempt>),
     /// Asks what the group knows of an attempt, and bars it from being prepared afterwards.
-    Inquire(Attempt),
+    QueryStatus(Attempt),
     /// Ends the home's intent.
     Decide(Attempt, Verdict),
     /// Ends another group's, once the home has decided.
@@ -97,7 +98,7 @@ pub enum Step {
     /// Drops decisions that every group has followed. With none, it only raises the group's time.
     Forget(Vec<Attempt>),
     /// Reads some legs. With a `reader`, the leader holds writes back for it.
-    Look {
+    Read {
         #[serde(with = "encoded")]
         legs: Transact,
         reader: Option<Attempt>,
@@ -105,22 +106,23 @@ pub enum Step {
     /// That reader is done. This never reaches the ledger.
     Release(Attempt),
     /// Lists what is unfinished though it was voted on by `through`, beginning at an attempt.
-    Search { through: u64, from: Attempt },
+    ScanOrphans { through: u64, from: Attempt },
     /// No part of a transaction.
-    Errand(Errand),
+    HistoryRpc(HistoryRpc),
     /// A home's `Prepare`, given the other groups' votes. If it passes, it is decided at once.
     Conclude(Prepare, Vec<Attempt>, Vec<u64>),
     /// Looks for a commit in history. Only [`Answer::Inherited`] leads to it.
-    Trace(Trace),
-    /// A `Look` that answers with the version that was `seen`, if its accounts have not changed since.
-    LookAgain {
+    OutcomeLookup(OutcomeLookup),
+    /// A `Read` that answers with the version that was `seen`, if its accounts have not changed
+    /// since.
+    ReadAgain {
         #[serde(with = "encoded")]
         legs: Transact,
         reader: Option<Attempt>,
         seen: Seen,
     },
     /// Takes back a home's vote, so that no commit is decided any more. The intent stays until an abort is.
-    Retract(Attempt),
+    WithdrawVote(Attempt),
     /// Asks for a standing prepare, at this ledger time.
     Open(Box<StandingPrepare>, u64),
     /// A whole payment, whose other legs are credits under standing prepares, or have been voted for.
@@ -152,7 +154,7 @@ pub enum Step {
         stamp: u64,
     },
     /// Asks a node which of these groups may have credits of a sealed prepare, as far as its stored copies show. Nor does this.
-    Sift(Terms, Vec<GroupId>),
+    FilterGroups(Terms, Vec<GroupId>),
     /// Sees to the legs of the transactions that a revival has committed.
     Reconcile(Reconcile),
 }
@@ -176,13 +178,14 @@ pub enum Answer {
     Committed(Vec<u64>),
     /// It has done as it was told.
     Ended,
-    /// A page of a search, and where the next begins.
-    Leftovers(Vec<Leftover>, Option<Attempt>),
+    /// A page of an orphan scan, and where the next begins.
+    Orphans(Vec<Orphan>, Option<Attempt>),
     /// The same from a group that was revived under the second cluster version. Each intent that it held
-    /// then comes with the traces that may tell how it ended.
-    Inherited(Vec<(Leftover, Option<Vec<Trace>>)>, Option<Attempt>),
-    /// What a trace has found. If that is nothing, a group that holds the intent gives its vote instead.
-    Traced(Traced),
+    /// then comes with the outcome lookups that may tell how it ended.
+    Inherited(Vec<(Orphan, Option<Vec<OutcomeLookup>>)>, Option<Attempt>),
+    /// What an outcome lookup has found. If that is nothing, a group that holds the intent gives
+    /// its vote instead.
+    LookupResult(LookupResult),
     /// The group holds this standing prepare.
     Standing(Terms, Demand),
     /// The same, and it is sealed.
@@ -202,10 +205,10 @@ pub enum Answer {
 /// An intent or a decision that should have ended by now.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Leftover {
+pub struct Orphan {
     pub attempt: Attempt,
     pub role: Role,
-    /// The group's own alone, or all of them if it has committed. None if that is retracted.
+    /// The group's own alone, or all of them if it has committed. None if that is withdrawn.
     pub votes: Vec<u64>,
 }
 
@@ -217,7 +220,7 @@ impl Work {
 
     /// An account in each other group that the transaction changes, where its end can be looked up after a loss.
     /// There are none at home, before the second cluster version, or if that would be just the first leg's.
-    pub fn witnesses(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn lookup_accounts(&self) -> impl Iterator<Item = &Bytes> {
         self.transact.legs.iter().filter(|it| it.ops.is_empty()).map(|it| &it.account)
     }
 
@@ -274,20 +277,22 @@ impl Step {
     /// A request without a deadline, for the group of `account`.
     pub fn to_request(&self, account: Bytes) -> Request {
         let (class, room) = match self {
-            Step::Trace(_) | Step::LookAgain { .. } => (step_class::READS, 0),
+            Step::OutcomeLookup(_) | Step::ReadAgain { .. } => (step_class::READS, 0),
             Step::ListStanding | Step::ListPayers { .. } => (step_class::READS, 0),
             Step::CheckVacancy(_) | Step::Survey(_) => (step_class::READS, 0),
             Step::AskHolder { .. } | Step::Resume { .. } => (step_class::READS, 0),
-            Step::ReadAtMark { .. } | Step::Sift(..) => (step_class::READS, 0),
+            Step::ReadAtMark { .. } | Step::FilterGroups(..) => (step_class::READS, 0),
             Step::Reconcile(Reconcile::Look(_)) => (step_class::READS, 0),
             Step::Open(..) => (step_class::JOINS, 0),
             Step::Prepare(Prepare { work, role: Role::Away { .. } }, _) => {
                 (step_class::JOINS, work.room())
             }
             _ if let Some(work) = self.work() => (step_class::BEGINS, work.room()),
-            Step::Look { .. } | Step::Release(_) | Step::Search { .. } => (step_class::READS, 0),
-            Step::Errand(Errand::Read(_)) => (step_class::READS, 0),
-            Step::Errand(Errand::Promote(it)) => (step_class::BEGINS, it.room()),
+            Step::Read { .. } | Step::Release(_) | Step::ScanOrphans { .. } => {
+                (step_class::READS, 0)
+            }
+            Step::HistoryRpc(HistoryRpc::Read(_)) => (step_class::READS, 0),
+            Step::HistoryRpc(HistoryRpc::Promote(it)) => (step_class::BEGINS, it.room()),
             _ => (step_class::ENDS, 0),
         };
         let step = encode(&(class, room, self));
@@ -335,7 +340,7 @@ impl Step {
                 votes.iter().copied().max().unwrap_or(0)
             }
             Step::Resolve(_, Some(counted)) => counted.time,
-            Step::Inquire(attempt) => attempt.born,
+            Step::QueryStatus(attempt) => attempt.born,
             Step::Open(_, time) => *time,
             Step::Deposit(deposit) => deposit.clock.max(deposit.through),
             Step::Collect(collection) => collection.fence,
@@ -359,11 +364,11 @@ impl Step {
 impl Answer {
     /// `None` for a refusal, and for the outcome of the client's request itself.
     pub fn of(reply: &Reply) -> Option<Answer> {
-        Errand::result_in(reply)
+        HistoryRpc::result_in(reply)
     }
 
     /// The reverse, from a group whose time is `time`.
     pub fn at(&self, time: u64) -> Reply {
-        Errand::reply(self, time)
+        HistoryRpc::reply(self, time)
     }
 }

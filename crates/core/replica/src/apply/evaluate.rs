@@ -3,7 +3,7 @@
 use super::{Answer, Beside, DraftOrder, Drafted, ReadResult, Reading};
 use crate::{Budget, budget::Holder};
 use prost::Message;
-use quillmark_ledger::{Cache, Draft, Lease, Stack};
+use quillmark_ledger::{Cache, Draft, Pooled, Stack};
 use quillmark_model::Position;
 use quillmark_proto::RequestBatch;
 
@@ -25,16 +25,16 @@ pub(super) fn draft(
     order: &DraftOrder,
     reach: Reach,
     budget: &Budget,
-) -> Option<(Lease<Draft>, Lease<Drafted>)> {
+) -> Option<(Pooled<Draft>, Pooled<Drafted>)> {
     let &DraftOrder { index, ref entry, generation, is_careful, is_awaited, beside } = order;
     let mut desk = Stack { is_careful: is_careful || stack.is_careful, ..stack }.open(cache);
     if reach == Reach::Memory {
         desk.stay_in_memory();
     }
-    if (is_awaited || beside == Beside::Replication) && budget.poll_state.wants_news() {
-        desk.gather_news();
+    if (is_awaited || beside == Beside::Replication) && budget.poll_state.wants_recent_changes() {
+        desk.gather_recent_changes();
     }
-    let mut drafted = Lease::<Drafted>::default();
+    let mut drafted = Pooled::<Drafted>::default();
     let (it, position) = (&mut *drafted, Position { index, term: entry.term });
     let draft = desk.draft_into(position, entry, &mut it.findings, &mut |write, result| {
         if is_awaited {

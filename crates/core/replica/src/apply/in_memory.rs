@@ -6,7 +6,7 @@ use super::{
     Applier, Context, DraftOrder, Drafted, MAX_SMALL_WRITE_BYTES, Reach, ReadResult, Reading,
     evaluate, index_of, publish, stack,
 };
-use quillmark_ledger::Lease;
+use quillmark_ledger::Pooled;
 
 impl Applier {
     /// Works `reading` out, if that takes no waiting and the copy is in service.
@@ -26,7 +26,7 @@ impl Applier {
         &mut self,
         context: Context<'_>,
         order: &DraftOrder,
-    ) -> Option<Lease<Drafted>> {
+    ) -> Option<Pooled<Drafted>> {
         let stack = self.is_ready(context).then(|| stack(context, &self.stored, &self.drafts))?;
         let cached_bytes = self.cache.bytes();
         let result = evaluate::draft(stack, &mut self.cache, order, Reach::Memory, context.budget);

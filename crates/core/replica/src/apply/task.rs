@@ -3,7 +3,7 @@
 use super::Answers;
 use crate::{SnapshotOrder, Visit, consensus::memory_of};
 use bytes::Bytes;
-use quillmark_ledger::{Findings, Lease, Reusable, Shelf};
+use quillmark_ledger::{Findings, FreeList, Pooled, Reusable};
 use quillmark_model::{Applied, Entry, Envelope, MapVersion, Position, ReplicaId, Urgency};
 use std::thread::LocalKey;
 
@@ -57,7 +57,7 @@ impl Task {
 /// What comes of a task.
 pub enum Outcome {
     /// To be returned to the replica as [`Input::Drafted`](crate::Input::Drafted).
-    Drafted(Lease<Drafted>),
+    Drafted(Pooled<Drafted>),
     /// To be returned as [`Input::ReadResult`](crate::Input::ReadResult).
     ReadResult(ReadResult),
     /// This replica's copy cannot be read. To be returned as
@@ -130,9 +130,9 @@ impl Reusable for Drafted {
     const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 1 << 10;
 
-    fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<Drafted> = const { Shelf::empty() });
-        &SHELF
+    fn free_list() -> &'static LocalKey<FreeList<Self>> {
+        thread_local!(static FREE_LIST: FreeList<Drafted> = const { FreeList::empty() });
+        &FREE_LIST
     }
 
     fn clear(&mut self) -> usize {

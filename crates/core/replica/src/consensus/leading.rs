@@ -3,7 +3,7 @@
 use super::{
     Consensus, engine::Engine, fast_path::Event, library, membership::decode_membership, wire,
 };
-use quillmark_ledger::{Command, Heading};
+use quillmark_ledger::{Command, EntryHeader};
 use quillmark_model::{
     Body, Entry, EntryKind, Envelope, Membership, Position, ReplicaId, Replicas,
 };
@@ -131,14 +131,14 @@ impl Consensus {
 
     /// Returns the new entry's index.
     pub(crate) fn propose(&mut self, command: &Command) -> u64 {
-        self.propose_at(command, Heading::default())
+        self.propose_at(command, EntryHeader::default())
     }
 
     /// The same, with a ledger time. It fills in the state hash.
-    pub(crate) fn propose_at(&mut self, command: &Command, heading: Heading) -> u64 {
+    pub(crate) fn propose_at(&mut self, command: &Command, header: EntryHeader) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
         self.handle(Event::Propose(
-            command.to_entry(self.term(), Heading { agreed: self.state_hash(), ..heading }),
+            command.to_entry(self.term(), EntryHeader { agreed: self.state_hash(), ..header }),
         ));
         self.last_index()
     }
@@ -164,10 +164,10 @@ impl Consensus {
     }
 
     /// Its ledger time keeps new voters from going back on a closed timestamp.
-    pub(crate) fn propose_membership(&mut self, membership: &Membership, heading: Heading) {
+    pub(crate) fn propose_membership(&mut self, membership: &Membership, header: EntryHeader) {
         assert!(self.may_reconfigure(), "two membership changes at once");
         self.with_library(|_| ());
-        self.propose_at(&Command::Configure(membership.clone()), heading);
+        self.propose_at(&Command::Configure(membership.clone()), header);
     }
 
     /// Asks a quorum to confirm that this replica still leads. Reusing a `round` within a term

@@ -103,7 +103,7 @@ impl Consensus {
         let log = self.engine.log();
         match (log.get(log.last()), pointers) {
             (Some(entry), 1) => visit.visit(entry),
-            // Its heading, and the count of its references.
+            // Its header, and the count of its references.
             (Some(entry), 2) => visit.visit(&entry.data[..entry.data.len().min(32)]),
             _ => {}
         }

@@ -2,7 +2,7 @@
 
 use super::{Consensus, wire::to_raft_entry};
 use crate::Revival;
-use quillmark_ledger::{Batch, Command, Heading, Reconcile, Step};
+use quillmark_ledger::{Batch, Command, EntryHeader, Reconcile, Step};
 use quillmark_model::{Membership, Replicas};
 use quillmark_proto::Request;
 
@@ -13,7 +13,7 @@ impl Consensus {
     pub(crate) fn revive(
         &mut self,
         Revival { last, term }: Revival,
-        (unix_micros, heading): (u64, Heading),
+        (unix_micros, header): (u64, EntryHeader),
     ) -> bool {
         let is_new_term = self.term() < term && term <= Revival::MAX_TERM;
         if self.last() != last || !is_new_term || self.has_unwritten() {
@@ -28,12 +28,12 @@ impl Consensus {
             newest_voter: latest.newest_voter.max(self.id().version()),
             ..latest
         };
-        let heading = Heading { agreed: self.state_hash(), ..heading };
+        let header = EntryHeader { agreed: self.state_hash(), ..header };
         let commands =
             self.reconciliation(unix_micros).into_iter().chain([Command::Configure(alone)]);
         let entries = (self.last_index() + 1..).zip(commands);
         let entries = Vec::from_iter(
-            entries.map(|(index, it)| to_raft_entry(index, it.to_entry(term, heading))),
+            entries.map(|(index, it)| to_raft_entry(index, it.to_entry(term, header))),
         );
         self.with_library(|raft| {
             raft.become_follower(term, raft::INVALID_ID);
@@ -53,7 +53,7 @@ impl Consensus {
             matches!(&it.command, Command::Writes(batch) if batch.requests.iter().any(decides))
         })?;
         let begin =
-            Step::Reconcile(Reconcile::Begin { after: first.heading.time.saturating_sub(1) });
+            Step::Reconcile(Reconcile::Begin { after: first.header.time.saturating_sub(1) });
         Some(Command::Writes(Batch::new(unix_micros, vec![begin.to_request(<_>::default())])))
     }
 }

@@ -28,7 +28,7 @@ use election::crash_vector::CrashVector;
 use election::leader_transfer::LeaderTransfer;
 use election::step_down::Stall;
 use followers::Followers;
-use quillmark_ledger::{Adoption, Lease, RoomToSettle};
+use quillmark_ledger::{Adoption, Pooled, RoomToFinalize};
 use quillmark_model::{
     Body, Ending, Envelope, IncarnationId, LogRecord, LogSummary, Moment, Position, ReadRound,
     ReplicaId, StateHash, Urgency,
@@ -65,7 +65,7 @@ struct QuiescedState {
     /// Whether a draft has said when that is, since the last prune.
     is_prune_planned: bool,
     /// What the last entry that was stored has found.
-    owed_settling: Option<RoomToSettle>,
+    owed_finalizing: Option<RoomToFinalize>,
     /// The latest that it wakes for a prune.
     prune_window_end: Moment,
     /// When a follower that is below its peer log position is to say so.
@@ -73,7 +73,7 @@ struct QuiescedState {
     /// The last round of reads, or try at one.
     round: u64,
     retention: Retention,
-    cross_check: Option<Lease<CrossCheck>>,
+    cross_check: Option<Pooled<CrossCheck>>,
     /// Rises whenever drafts are discarded.
     generation: u32,
     /// Two guesses at the state hash of a head that was bad at the start. They are offered in turn.
@@ -192,7 +192,7 @@ impl<T> Member<T> {
 
     #[cold]
     pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
-        let times = (write::prune::entry_time(&self.kept.rate_limit, turn), turn.heading(1));
+        let times = (write::prune::entry_time(&self.kept.rate_limit, turn), turn.header(1));
         if self.consensus.revive(revival, times) {
             // What it proposed as leader is now committed, but on this disk alone.
             self.work.requests.abandon_in_flight(0, turn);
@@ -283,9 +283,10 @@ impl<T> Member<T> {
         if self.consensus.is_leader() && !is_restoring {
             self.work_out(turn);
         }
-        let must_settle = self.kept.owed_settling.is_some() && self.consensus.agreed() != agreed;
+        let must_finalize =
+            self.kept.owed_finalizing.is_some() && self.consensus.agreed() != agreed;
         let at_once =
-            (self.kept.is_quarantined != was_quarantined || must_settle).then_some(turn.now);
+            (self.kept.is_quarantined != was_quarantined || must_finalize).then_some(turn.now);
         let ask_at = self.if_due(self.may_lack_state_hashes(), turn, Self::ask_for_state_hashes);
         let has_output = self.consensus.has_unwritten()
             || self.consensus.may_have_messages()

@@ -6,7 +6,7 @@ use super::{
     write::{cross_check::CrossCheck, requests::Requests},
 };
 use crate::{Drafted, Permit, Visit, consensus::Buffers};
-use quillmark_ledger::{Adoption, Draft, Lease};
+use quillmark_ledger::{Adoption, Draft, Pooled};
 use quillmark_model::MapVersion;
 use std::{
     hash::{Hash, Hasher},
@@ -34,8 +34,9 @@ pub(super) struct Work<T> {
     pub(super) has_turned_away: bool,
     /// The time for a prune that a draft has asked for. If this is lost, the next write asks again.
     pub(super) backdate: Option<NonZero<u64>>,
-    /// How many entries have yet to be stored, up to the last that it has proposed for a backlog to settle.
-    pub(super) until_settled: u8,
+    /// How many entries have yet to be stored, up to the last that it has proposed for a backlog to
+    /// be finalized.
+    pub(super) until_finalized: u8,
     /// The move that has been reported as done since waking.
     pub(super) reported: Option<MapVersion>,
     pub(super) buffers: Buffers,
@@ -62,9 +63,9 @@ impl<T> Spares<T> {
         let mut next = self.0.iter().rev().filter_map(PooledWork::get);
         next.next().inspect(|work| work.buffers.visit_room(visit));
         next.next().inspect(|&work| visit.visit(work));
-        Lease::<CrossCheck>::visit_next(visit);
-        Lease::<Drafted>::visit_next(visit);
-        Lease::<Draft>::visit_next(visit);
+        Pooled::<CrossCheck>::visit_next(visit);
+        Pooled::<Drafted>::visit_next(visit);
+        Pooled::<Draft>::visit_next(visit);
     }
 
     #[inline]
@@ -95,7 +96,7 @@ impl<T> Work<T> {
             permit: None,
             has_turned_away: false,
             backdate: None,
-            until_settled: 0,
+            until_finalized: 0,
             reported: None,
             buffers: Buffers::default(),
             spare_followers: Followers::default(),
@@ -115,14 +116,14 @@ impl<T> Work<T> {
             permit,
             has_turned_away,
             backdate,
-            until_settled,
+            until_finalized,
             reported,
             buffers: _,
             spare_followers: _,
         } = self;
         requests.reset();
         readings.reset();
-        (*spent, *owes_state_hash, *reviewing, *has_turned_away, *until_settled) =
+        (*spent, *owes_state_hash, *reviewing, *has_turned_away, *until_finalized) =
             Default::default();
         (*adoption, *permit, *backdate, *reported) = Default::default();
     }
@@ -132,7 +133,7 @@ impl<T> Hash for PooledWork<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.requests, &self.readings, self.spent, self.owes_state_hash).hash(state);
         (self.adoption.is_some(), &self.permit, self.reviewing).hash(state);
-        (self.has_turned_away, self.backdate, self.until_settled, self.reported).hash(state);
+        (self.has_turned_away, self.backdate, self.until_finalized, self.reported).hash(state);
     }
 }
 

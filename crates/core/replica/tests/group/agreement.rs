@@ -5,7 +5,7 @@ use crate::{
     reads::read_together,
     scrubbing::{assert_all_alike, settle},
 };
-use quillmark_ledger::{Adoption, Proof, Sums, prove};
+use quillmark_ledger::{Adoption, ContentChecksum, Proof, prove};
 use quillmark_model::{
     Body, Condition, CopyId, Data, Envelope, IncarnationId, NodeId, ReportedHash,
 };
@@ -67,7 +67,7 @@ pub(crate) fn with_damage(node: NodeId, balance: &'static str) -> Group {
 }
 
 fn proof(group: &mut Group, node: NodeId) -> Proof {
-    let (data, mut found) = (&group.node(node).data, Sums::default());
+    let (data, mut found) = (&group.node(node).data, ContentChecksum::default());
     let applied = data.applied(0).unwrap();
     data.contents(0, applied.copy).iter().for_each(|(key, value)| found.add(key, value));
     prove(&applied, found)

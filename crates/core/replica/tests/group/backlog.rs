@@ -1,4 +1,4 @@
-//! Changes that have waited for an intent settle once it ends, with no client's help.
+//! Changes that have waited for an intent are finalized once it ends, with no client's help.
 
 use crate::{
     fixture::Group,
@@ -50,7 +50,7 @@ fn with_backlog(write: impl Fn(&mut Group, u128)) -> Group {
     group
 }
 
-pub(crate) fn has_settled(group: &mut Group, node: NodeId) -> bool {
+pub(crate) fn has_finalized(group: &mut Group, node: NodeId) -> bool {
     let head = Head::of(&group.node(node).data.applied(0).unwrap()).unwrap();
     head.final_through == head.time
 }
@@ -76,7 +76,7 @@ fn a_new_leader_settles_the_backlog_that_it_finds() {
         }
     };
     pass(&mut group, 5);
-    assert!(has_settled(&mut group, 2) && has_settled(&mut group, 3));
+    assert!(has_finalized(&mut group, 2) && has_finalized(&mut group, 3));
     let applied = group.status(3).applied;
     pass(&mut group, 100);
     assert_eq!(group.status(3).applied, applied, "it does not rest");
@@ -86,7 +86,7 @@ fn a_new_leader_settles_the_backlog_that_it_finds() {
 fn a_backlog_does_not_wait_for_a_prune_that_was_planned_for_outcomes() {
     let mut group = with_backlog(|group, id| send(group, 1, id, vec![Op::add("n", 1, None)]));
     pass(&mut group, 1);
-    assert!(has_settled(&mut group, 1));
+    assert!(has_finalized(&mut group, 1));
 }
 
 #[test]

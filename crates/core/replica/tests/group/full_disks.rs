@@ -1,11 +1,11 @@
 //! However full its disks are, a group can expire history and end its intents.
 
 use crate::{
-    backlog::{has_settled, prepare, take_step},
+    backlog::{has_finalized, prepare, take_step},
     fixture::{Group, written_once},
     room::{pass, send},
 };
-use quillmark_ledger::{Answer, Attempt, Counted, Errand, Expiry, Head, Step, Thresholds};
+use quillmark_ledger::{Answer, Attempt, Counted, Expiry, Head, HistoryRpc, Step, Thresholds};
 use quillmark_model::{Data, NodeId};
 use quillmark_proto::{Op, Refusal, account_hash};
 use std::{mem, ops::Range};
@@ -19,12 +19,12 @@ fn use_up_headroom(group: &mut Group, nodes: &[NodeId]) {
 
 fn expire_all(group: &mut Group) {
     let expiry = Expiry::through(Thresholds { all: u64::MAX, plain: 0 });
-    take_step(group, Step::Errand(Errand::Expire(expiry)));
+    take_step(group, Step::HistoryRpc(HistoryRpc::Expire(expiry)));
     pass(group, 8);
 }
 
 fn has_lost_history(group: &mut Group, node: NodeId) -> bool {
-    Head::of(&group.node(node).data.applied(0).unwrap()).unwrap().extent.kept_after > 0
+    Head::of(&group.node(node).data.applied(0).unwrap()).unwrap().bounds.kept_after > 0
 }
 
 fn last_refusal(group: &Group) -> Option<Refusal> {
@@ -207,10 +207,10 @@ fn deletes_that_have_waited_for_an_intent_settle_only_as_each_disk_has_room() {
     use_up_headroom(&mut group, &[1, 3]);
     [1, 3].into_iter().for_each(|node| group.node(node).budget.set_last_disk_room([0, 0, 1 << 20]));
     take_step(&mut group, commit);
-    for (relieved, settled) in [(2, [false; 3]), (1, [true, true, false]), (3, [true; 3])] {
+    for (relieved, finalized) in [(2, [false; 3]), (1, [true, true, false]), (3, [true; 3])] {
         group.node(relieved).budget.set_disk_headroom(64 << 20);
         pass(&mut group, 8);
-        assert_eq!([1, 2, 3].map(|node| has_settled(&mut group, node)), settled);
+        assert_eq!([1, 2, 3].map(|node| has_finalized(&mut group, node)), finalized);
         assert_eq!(holds_intents(&mut group), [false; 3]);
     }
 }
@@ -248,7 +248,7 @@ fn a_backlog_that_no_follower_has_room_to_settle_does_not_hold_an_expiry_up() {
     group.shortage.without_headroom = &[];
     (2..=3).for_each(|node| group.node(node).budget.set_disk_headroom(64 << 20));
     pass(&mut group, 1);
-    assert!((1..=3).all(|node| has_settled(&mut group, node)));
+    assert!((1..=3).all(|node| has_finalized(&mut group, node)));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::{
     reads::read_together,
     scrubbing::{assert_all_alike, settle},
 };
-use quillmark_ledger::{Adoption, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum};
 use quillmark_model::{Body, Condition, Ending, Envelope};
 use quillmark_proto::Op;
 use quillmark_replica::{Input, Revival, Role};
@@ -24,7 +24,7 @@ fn the_learner_of_a_sole_voter_stores_nothing_on_its_own_word() {
     assert_eq!((transfers, group.status(4).role), (vec![(1, 4)], Role::Learner));
 
     let before = stored(&mut group, 4);
-    let adoption = Adoption { after: 0, surplus: Sums::default(), trusted: None };
+    let adoption = Adoption { after: 0, surplus: ContentChecksum::default(), trusted: None };
     group.turn(1, Some(Input::Adopt(adoption.into())));
     while let Some(envelope) = group.in_flight.pop_front() {
         if is_up(envelope.to.node()) {

@@ -1,6 +1,6 @@
 //! What a node must have heard from the others before it expires anything.
 
-use super::{Held, due_here, is_metadata_majority, short_of};
+use super::{Protected, due_here, is_metadata_majority, short_of};
 use crate::Io;
 use quillmark_control::Event;
 use quillmark_ledger::Thresholds;
@@ -16,7 +16,7 @@ const LIFETIME: Duration = Duration::from_secs(2);
 pub struct Permit {
     asked_at: Moment,
     asked_for: Thresholds,
-    answers: BTreeMap<Disk, Held>,
+    answers: BTreeMap<Disk, Protected>,
     first_used_at: Option<Moment>,
 }
 
@@ -31,7 +31,7 @@ impl Permit {
     }
 
     /// Takes in the answer of the node that runs on `disk`.
-    pub fn hear(&mut self, disk: Disk, held: Held) {
+    pub fn hear(&mut self, disk: Disk, held: Protected) {
         self.answers.insert(disk, held);
     }
 

@@ -64,8 +64,8 @@ impl Schedule {
 /// A hold may count without a node that was not yet in the metadata group.
 fn note_missed_holds(io: &impl Io, view: &View) {
     match view.own_replica(METADATA_GROUP) {
-        None => io.budget().holds.note_gap(io.now()),
-        Some(own) if own.version() > 1 => io.budget().holds.note_gap(Moment(0)),
+        None => io.budget().protected_timestamps.note_gap(io.now()),
+        Some(own) if own.version() > 1 => io.budget().protected_timestamps.note_gap(Moment(0)),
         Some(_) => {}
     }
 }

@@ -6,7 +6,7 @@ use super::{
     Paying, Policy, Process, Unbegun,
     announcer::Announcer,
     busy_accounts::BusyAccounts,
-    held::{Held, Phase},
+    held_prepare::{HeldPrepare, Phase},
     intake::Candidate,
     pacing::Pacing,
     upkeep::Upkeep,
@@ -48,7 +48,7 @@ pub struct Context<'a> {
 pub struct Output<T> {
     /// Submit [their steps](Paying::with_step), and give each reply to [`Holder::end`].
     pub proposals: Vec<Paying<T>>,
-    /// Give these to the manager, as any other transactions.
+    /// Give these to the coordinator, as any other transactions.
     pub declined: Vec<Unbegun<T>>,
     /// Answer these clients, or coordinators.
     pub replies: Vec<(T, Reply)>,
@@ -69,7 +69,7 @@ pub(super) struct State<T> {
     asked: u64,
     /// How many payments have committed, since that was last taken.
     committed: u64,
-    pub(super) prepares: FxHashMap<PrepareId, Held>,
+    pub(super) prepares: FxHashMap<PrepareId, HeldPrepare>,
     /// Each account's that is not ending.
     pub(super) current: FxHashMap<Bytes, PrepareId>,
     pub(super) busy: BusyAccounts,
@@ -181,7 +181,8 @@ impl<T> State<T> {
         let (group, times) =
             (group_of(&payee.account, context.groups), ((context.next_time)(), context.now));
         self.current.insert(payee.account.clone(), id);
-        let mut held = Held::new((id, payee, group), self.announcer.neighbour, is_awaited, times);
+        let mut held =
+            HeldPrepare::new((id, payee, group), self.announcer.neighbour, is_awaited, times);
         // Part of its first period is gone.
         held.uses = self.policy.busy_credits;
         self.prepares.insert(id, held);
@@ -190,7 +191,9 @@ impl<T> State<T> {
     /// Returns whether upkeep is due.
     fn end(&mut self, paying: &Paying<T>, reply: &Reply) -> bool {
         if reply.refusal().is_some_and(|it| it.reason() == Reason::OutcomeUnknown) {
-            paying.credits().for_each(|(id, _)| self.upkeep.inquire(id, paying.group, paying.born));
+            paying
+                .credits()
+                .for_each(|(id, _)| self.upkeep.query_outcome(id, paying.group, paying.born));
             return true;
         }
         self.committed += u64::from(Payment::has_committed(reply));

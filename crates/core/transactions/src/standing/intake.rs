@@ -2,7 +2,7 @@
 
 use super::{
     Context, Holder, Output, Paying, Unbegun,
-    held::{LARGEST_CREDIT, Readiness},
+    held_prepare::{LARGEST_CREDIT, Readiness},
     holder::{MOST_PREPARES, State},
     paying::ForeignLegs,
 };
@@ -93,8 +93,8 @@ impl<T> State<T> {
         self.announce(begun, context, output);
     }
 
-    /// An ordinary vote would wait at the same gate as the new prepare does. Under overload it would also cost three
-    /// times as much, and so prolong the overload.
+    /// An ordinary vote would wait at the same latch as the new prepare does. Under overload it
+    /// would also cost three times as much, and so prolong the overload.
     fn may_wait(&self, request: &Unbegun<T>, since: Moment, context: &Context<'_>) -> bool {
         context.now - since < RENEWAL_PATIENCES * self.policy.patience
             && context.unix_micros < request.request.deadline_unix_micros

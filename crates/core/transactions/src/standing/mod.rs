@@ -5,7 +5,7 @@
 //! | [`Holder`] | The payer's leader | Opens prepares for busy accounts, begins and ends payments, and deposits their credits |
 //! | [`Neighbour`] | Another node | Remembers in which groups a holder has lately paid |
 //! | `Readers` | The credited group's leader | Pauses the holders for strict reads |
-//! | `Watches` | The same | Finds the prepares whose holders have fallen silent |
+//! | `SilentHolders` | The same | Finds the prepares whose holders have fallen silent |
 //! | `Recovery` | The same | Seals such a prepare, collects its credits and deposits them |
 //! | `Reconciliation` | A revived payer's leader | Completes the payments that only its revival has committed |
 //!
@@ -13,7 +13,8 @@
 
 mod announcer;
 mod busy_accounts;
-mod held;
+mod group_filter;
+mod held_prepare;
 mod holder;
 mod intake;
 mod neighbour;
@@ -24,16 +25,15 @@ mod paying;
 mod readers;
 mod reconciliation;
 mod recovery;
-mod sieve;
+mod silent_holders;
 mod upkeep;
-mod watches;
 
 pub use holder::{Context, Holder, Output};
 pub use neighbour::{Neighbour, address_of, addressee};
 pub use pacing::Load;
 pub use paying::{Paying, Unbegun};
 pub(crate) use readers::{Read, Readers};
-pub(crate) use watches::Watches;
+pub(crate) use silent_holders::SilentHolders;
 
 use quillmark_ledger::STANDING_TERM_NANOS;
 use quillmark_model::{IncarnationId, NodeId};

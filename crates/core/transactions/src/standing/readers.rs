@@ -43,10 +43,10 @@ pub(crate) struct Readers<T> {
     /// What is unanswered, by its token's owner.
     questions: BTreeMap<u64, Question<T>>,
     pub(crate) timers: Timers,
-    /// For the manager to take: the reads that must wait at the gate,
+    /// For the coordinator to take: the reads that must wait at the latch,
     pub(crate) given_up: Vec<Read<T>>,
     /// and each group's account that later transactions are to be kept from, if any.
-    pub(crate) bars: Vec<(GroupId, Option<Bytes>)>,
+    pub(crate) account_latches: Vec<(GroupId, Option<Bytes>)>,
 }
 
 struct Round<T> {
@@ -67,7 +67,7 @@ enum Phase {
     Pausing(u64, Vec<(PrepareId, Process, Option<u64>)>),
     AwaitingDeposits(u64, Mark),
     /// So many are unanswered.
-    Reading(usize),
+    MultiRead(usize),
 }
 
 /// Each has the name of its round.
@@ -78,10 +78,10 @@ enum Question<T> {
 }
 
 impl<T> Readers<T> {
-    /// `name` is the manager's.
+    /// `name` is the coordinator's.
     pub(crate) fn new(name: u64) -> Readers<T> {
-        let (rounds, questions, timers, given_up, bars) = Default::default();
-        Readers { name, rounds, questions, timers, given_up, bars }
+        let (rounds, questions, timers, given_up, account_latches) = Default::default();
+        Readers { name, rounds, questions, timers, given_up, account_latches }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -113,7 +113,7 @@ impl<T> Readers<T> {
             Phase::AwaitingDeposits(stamp, mark)
                 if !(1..=mark.time).contains(&left.standing_from) =>
             {
-                round.phase = Phase::Reading(round.reads.len());
+                round.phase = Phase::MultiRead(round.reads.len());
                 let name = round.name;
                 for read in mem::take(&mut round.reads) {
                     let step = Step::ReadAtMark { request: read.request.clone(), mark, stamp };
@@ -187,7 +187,7 @@ impl<T> Readers<T> {
         let (reads, later) = reads.into_iter().partition(|it| it.request.account == account);
         let name = FxBuildHasher.hash_one(self.name).wrapping_add(turn.new_owner()).max(1);
         let (began, phase) = (turn.outside.now, Phase::Surveying);
-        self.bars.push((group, Some(account.clone())));
+        self.account_latches.push((group, Some(account.clone())));
         self.timers.set(group, began + INTENTS_PATIENCE);
         self.rounds.insert(group, Round { name, account, began, phase, reads, later });
         self.survey(group, turn);
@@ -233,7 +233,7 @@ impl<T> Readers<T> {
 
     fn end(&mut self, group: GroupId, turn: &mut Turn<'_, T>) {
         let later = self.rounds.remove(&group).expect("it is under way").later;
-        self.bars.push((group, None));
+        self.account_latches.push((group, None));
         if !later.is_empty() {
             self.begin(later, turn);
         }
@@ -264,7 +264,7 @@ impl<T> Round<T> {
 
     /// Returns whether that was the last.
     fn count_answer(&mut self) -> bool {
-        let Phase::Reading(left) = &mut self.phase else { return false };
+        let Phase::MultiRead(left) = &mut self.phase else { return false };
         *left -= 1;
         *left == 0
     }

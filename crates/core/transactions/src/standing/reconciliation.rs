@@ -5,7 +5,7 @@
 
 use super::recovery::Asked;
 use crate::interface::{Token, Turn};
-use quillmark_ledger::{Answer, Attempt, OwedLeg, Reconcile, Step, Traced};
+use quillmark_ledger::{Answer, Attempt, LookupResult, OwedLeg, Reconcile, Step};
 use quillmark_model::GroupId;
 use quillmark_proto::Reply;
 
@@ -60,20 +60,20 @@ impl Reconciliation {
                     None => self.look(turn),
                 }
             }
-            (Some(Answer::Traced(traced)), _) => {
+            (Some(Answer::LookupResult(result)), _) => {
                 let looked_at = *self.looked_at.get_or_insert(reply.time);
                 let leg = self.legs.last().expect("it was sought");
-                let step = match traced {
-                    Traced::More(trace) => Reconcile::Look(trace),
-                    Traced::Missing | Traced::Expired if self.is_looking_back => {
+                let step = match result {
+                    LookupResult::More(lookup) => Reconcile::Look(lookup),
+                    LookupResult::Missing | LookupResult::Expired if self.is_looking_back => {
                         Reconcile::Complete { leg: leg.clone().into(), looked_at }
                     }
-                    Traced::Missing => {
+                    LookupResult::Missing => {
                         self.is_looking_back = true;
                         Reconcile::Look(leg.earlier_trace())
                     }
                     // If history has expired, the leg was most likely made, and it must not be made twice.
-                    Traced::Found(_) | Traced::Expired => {
+                    LookupResult::Found(_) | LookupResult::Expired => {
                         self.take_next(turn);
                         return true;
                     }
@@ -134,8 +134,8 @@ impl Reconciliation {
     }
 
     fn first_look(&self) -> Option<(bytes::Bytes, Step)> {
-        let trace = self.legs.last()?.trace(self.through);
-        Some((trace.account.clone(), Step::Reconcile(Reconcile::Look(trace))))
+        let lookup = self.legs.last()?.lookup(self.through);
+        Some((lookup.account.clone(), Step::Reconcile(Reconcile::Look(lookup))))
     }
 
     fn send<T>(&mut self, group: GroupId, step: Step, turn: &mut Turn<'_, T>) {

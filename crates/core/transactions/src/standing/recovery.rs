@@ -4,7 +4,7 @@
 //! that time, and collects the credits from their histories. The holder's neighbour knows which groups those are.
 //! Failing that it *sweeps* all that the prepare names, or after a revival all that there are.
 
-use super::{TERM, address_of, owed::Owed, sieve::Sieve};
+use super::{TERM, address_of, group_filter::GroupFilter, owed::Owed};
 use crate::interface::{LATE_AFTER, Token, Turn};
 use quillmark_ledger::{
     Answer, Collection, Deposit, PayerGroups, PrepareId, StandingPrepare, Step, Terms,
@@ -14,8 +14,8 @@ use quillmark_proto::Reply;
 
 /// How many groups are asked at once.
 const WINDOW: usize = 128;
-/// The part of the token of a sieve's call. Those of the groups come before it.
-const SIEVE: u8 = WINDOW as u8;
+/// The part of the token of a group filter's call. Those of the groups come before it.
+const GROUP_FILTER: u8 = WINDOW as u8;
 
 pub(super) struct Recovery {
     group: GroupId,
@@ -40,7 +40,7 @@ enum Phase {
 }
 
 struct Sweep {
-    unasked: Sieve,
+    unasked: GroupFilter,
     /// By their tokens' parts.
     asked: Vec<Option<Asked>>,
 }
@@ -90,13 +90,13 @@ impl Recovery {
             }
             (Phase::Sealing(_) | Phase::AwaitingExpiry(..), _) => return false,
             (&mut Phase::AskingNeighbour(terms, _), Some(Answer::Payers(payers))) => {
-                self.collect(terms, Sieve::open(payers.into_iter()));
+                self.collect(terms, GroupFilter::open(payers.into_iter()));
             }
             (&mut Phase::AskingNeighbour(terms, ref mut payers), _) => {
                 let payers = std::mem::take(payers);
                 self.sweep(terms, payers, groups);
             }
-            (Phase::Collecting(_, sweep), answer) if token.part == SIEVE => {
+            (Phase::Collecting(_, sweep), answer) if token.part == GROUP_FILTER => {
                 sweep.unasked.hear(answer)
             }
             (Phase::Collecting(_, sweep), answer) => {
@@ -135,7 +135,7 @@ impl Recovery {
             {
                 let (payers, groups) = (std::mem::take(&mut prepare.payers), turn.outside.groups);
                 match prepare.neighbour {
-                    _ if terms.is_inherited => self.collect(terms, Sieve::open(0..groups)),
+                    _ if terms.is_inherited => self.collect(terms, GroupFilter::open(0..groups)),
                     Some((node, neighbour)) => {
                         let step = Step::ListPayers { holder: prepare.holder, neighbour, terms };
                         let token = Token { owner: self.owner, part: 0 };
@@ -160,10 +160,10 @@ impl Recovery {
     }
 
     fn sweep(&mut self, terms: Terms, payers: PayerGroups, groups: u64) {
-        self.collect(terms, Sieve::of(&payers, terms, groups));
+        self.collect(terms, GroupFilter::of(&payers, terms, groups));
     }
 
-    fn collect(&mut self, terms: Terms, unasked: Sieve) {
+    fn collect(&mut self, terms: Terms, unasked: GroupFilter) {
         let asked = std::iter::repeat_with(|| None).take(WINDOW).collect();
         self.phase = Phase::Collecting(terms, Sweep { unasked, asked });
     }
@@ -172,7 +172,8 @@ impl Recovery {
     fn ask_further_groups<T>(&mut self, turn: &mut Turn<'_, T>) {
         let &mut Phase::Collecting(terms, ref mut sweep) = &mut self.phase else { return };
         for (part, slot) in (0..).zip(&mut sweep.asked).filter(|it| it.1.is_none()) {
-            let (remnant, token) = (turn.outside.remnant, Token { owner: self.owner, part: SIEVE });
+            let (remnant, token) =
+                (turn.outside.remnant, Token { owner: self.owner, part: GROUP_FILTER });
             let has_disk = |&it: &GroupId| remnant(it).is_none_or(|it| !it.is_empty());
             let mut unasked = std::iter::from_fn(|| sweep.unasked.next(terms, token, turn));
             let Some(group) = unasked.find(has_disk) else { break };

@@ -1,8 +1,9 @@
-//! What a holder does on its manager's thread: it opens and ends prepares, deposits, and settles unknown outcomes.
+//! What a holder does on its coordinator's thread: it opens and ends prepares, deposits, and
+//! settles unknown outcomes.
 
 use super::{
     Context, Holder, Output,
-    held::{Held, Phase},
+    held_prepare::{HeldPrepare, Phase},
     holder::State,
 };
 use crate::{Token, interface::request_for};
@@ -21,18 +22,18 @@ pub(super) struct Upkeep {
     questions: FxHashMap<u64, Question>,
     last_owner: u64,
     /// Each with the moment at which it is to be sent.
-    inquiries: Vec<(Inquiry, Moment)>,
+    outcome_queries: Vec<(OutcomeQuery, Moment)>,
     period_ends_at: Moment,
 }
 
 enum Question {
     Open(PrepareId),
     Deposit(PrepareId),
-    Inquiry(Inquiry),
+    OutcomeQuery(OutcomeQuery),
 }
 
 /// Finds out whether a payment with an unknown outcome owes a credit. It counts as under way until then.
-struct Inquiry {
+struct OutcomeQuery {
     id: PrepareId,
     payer: GroupId,
     born: u64,
@@ -40,9 +41,9 @@ struct Inquiry {
 }
 
 impl Upkeep {
-    pub(super) fn inquire(&mut self, id: PrepareId, payer: GroupId, born: u64) {
+    pub(super) fn query_outcome(&mut self, id: PrepareId, payer: GroupId, born: u64) {
         let step = Collection::new(id, born, 0);
-        self.inquiries.push((Inquiry { id, payer, born, step }, Moment::default()));
+        self.outcome_queries.push((OutcomeQuery { id, payer, born, step }, Moment::default()));
     }
 
     fn ask<T>(&mut self, group: GroupId, step: &Step, question: Question, output: &mut Output<T>) {
@@ -65,7 +66,7 @@ impl<T> Holder<T> {
             match state.upkeep.questions.remove(&token.owner).expect("each call has one reply") {
                 Question::Open(id) => state.hear_vote(id, &reply, context),
                 Question::Deposit(id) => state.hear_receipt(id, &reply, context, &mut output),
-                Question::Inquiry(inquiry) => state.hear_payer(inquiry, &reply, context.now),
+                Question::OutcomeQuery(query) => state.hear_payer(query, &reply, context.now),
             }
         }
         state.watch_neighbour(context, &mut output);
@@ -126,18 +127,18 @@ impl<T> State<T> {
         }
     }
 
-    fn hear_payer(&mut self, mut inquiry: Inquiry, reply: &Reply, now: Moment) {
-        let Some(held) = self.prepares.get_mut(&inquiry.id) else { return };
+    fn hear_payer(&mut self, mut query: OutcomeQuery, reply: &Reply, now: Moment) {
+        let Some(held) = self.prepares.get_mut(&query.id) else { return };
         let Some(Answer::Credits(credits, next)) = Answer::of(reply) else {
-            return self.upkeep.inquiries.push((inquiry, now + RETRY_AFTER));
+            return self.upkeep.outcome_queries.push((query, now + RETRY_AFTER));
         };
         held.owed.add_all(&credits);
         match next {
             Some(next) => {
-                inquiry.step = next;
-                self.upkeep.inquiries.push((inquiry, now));
+                query.step = next;
+                self.upkeep.outcome_queries.push((query, now));
             }
-            None => _ = (held.end_payment(inquiry.born), held.end_proposal()),
+            None => _ = (held.end_payment(query.born), held.end_proposal()),
         }
     }
 
@@ -149,7 +150,7 @@ impl<T> State<T> {
         self.upkeep.period_ends_at = context.now + self.policy.period;
         self.busy.begin_period();
         let least = self.policy.busy_credits.div_ceil(4);
-        let is_idle = |it: &mut Held| (mem::take(&mut it.uses) < least).then_some(it.id);
+        let is_idle = |it: &mut HeldPrepare| (mem::take(&mut it.uses) < least).then_some(it.id);
         for id in Vec::from_iter(self.prepares.values_mut().filter_map(is_idle)) {
             self.retire(id, false, context);
             output.needs_upkeep = true;
@@ -209,12 +210,12 @@ impl<T> State<T> {
                     held.payee.account.clone();
             }
         }
-        for (inquiry, at) in mem::take(&mut upkeep.inquiries) {
+        for (query, at) in mem::take(&mut upkeep.outcome_queries) {
             if at > context.now {
-                upkeep.inquiries.push((inquiry, at));
-            } else if prepares.contains_key(&inquiry.id) {
-                let (payer, step) = (inquiry.payer, Step::Collect(inquiry.step.clone()));
-                upkeep.ask(payer, &step, Question::Inquiry(inquiry), output);
+                upkeep.outcome_queries.push((query, at));
+            } else if prepares.contains_key(&query.id) {
+                let (payer, step) = (query.payer, Step::Collect(query.step.clone()));
+                upkeep.ask(payer, &step, Question::OutcomeQuery(query), output);
             }
         }
     }
@@ -222,7 +223,7 @@ impl<T> State<T> {
     fn advance_checkpoint(&mut self, context: &Context<'_>) {
         let Some(deposited) = self.prepares.values().map(|it| it.through).min() else { return };
         let through = (context.next_time)();
-        let oldest = self.prepares.values().filter_map(Held::oldest_payment).min();
+        let oldest = self.prepares.values().filter_map(HeldPrepare::oldest_payment).min();
         self.announcer
             .advance(deposited, Checkpoint { born_before: oldest.unwrap_or(through), through });
     }
@@ -234,7 +235,7 @@ impl<T> State<T> {
         let deposits =
             self.prepares.values().filter_map(|it| it.pause.as_ref().map(|it| it.until).or(it.due));
         deposits
-            .chain(self.upkeep.inquiries.iter().map(|it| it.1))
+            .chain(self.upkeep.outcome_queries.iter().map(|it| it.1))
             .chain(inspection)
             .chain(self.pacing.timer())
             .min()

@@ -1,16 +1,17 @@
-//! The work that a manager has under way. Each task awaits some reply or room, and all are inspected together, so none has a timer.
+//! The work that a coordinator has under way. Each task awaits some reply or room, and all are
+//! inspected together, so none has a timer.
 
-mod coordination;
-mod inquiry;
-mod reading;
+mod multi_read;
+mod outcome_lookup;
 mod statement;
-mod tracing;
+mod status_query;
+mod two_phase_commit;
 
-pub(crate) use coordination::Coordination;
-pub(crate) use inquiry::Inquiry;
-pub(crate) use reading::Reading;
-pub(crate) use statement::Stating;
-pub(crate) use tracing::Tracing;
+pub(crate) use multi_read::MultiRead;
+pub(crate) use outcome_lookup::OutcomeLookupTask;
+pub(crate) use statement::StatementTask;
+pub(crate) use status_query::StatusQuery;
+pub(crate) use two_phase_commit::TwoPhaseCommit;
 
 use crate::{
     Caller,
@@ -20,17 +21,17 @@ use quillmark_ledger::{Payment, Prepare};
 use quillmark_proto::{Reply, Request};
 
 pub(crate) enum Task<T> {
-    Coordination(Coordination<T>),
-    Inquiry(Inquiry),
-    Reading(Reading<T>),
-    Stating(Stating<T>),
-    Tracing(Tracing),
+    TwoPhaseCommit(TwoPhaseCommit<T>),
+    StatusQuery(StatusQuery),
+    MultiRead(MultiRead<T>),
+    StatementTask(StatementTask<T>),
+    OutcomeLookupTask(OutcomeLookupTask),
 }
 
 /// Where a task stands after a reply.
-pub(crate) enum Standing {
+pub(crate) enum TaskState {
     Waiting,
-    /// It awaits the reply to this request, which must go through its group's gate on this node.
+    /// It awaits the reply to this request, which must go through its group's latch on this node.
     Asking(Request),
     /// The same for its home's vote. It may have those of all the others.
     Preparing(Box<Prepare>, Option<Vec<u64>>),
@@ -41,7 +42,8 @@ pub(crate) enum Standing {
         bytes: usize,
         has_begun: bool,
     },
-    /// Its intent, which has this vote, is to be aborted if that is [confirmed](crate::confirmations).
+    /// Its intent, which has this vote, is to be aborted if that is
+    /// [confirmed](crate::abort_checks).
     Confirming {
         vote: u64,
     },
@@ -54,43 +56,43 @@ pub(crate) enum Standing {
 impl<T> Task<T> {
     /// The client whose write it is to start, if any.
     pub(crate) fn caller(&self) -> Caller<T> {
-        if let Task::Coordination(it) = self { it.ticket.clone() } else { Caller::NOBODY }
+        if let Task::TwoPhaseCommit(it) = self { it.ticket.clone() } else { Caller::NOBODY }
     }
 
     /// A bit for each of its client's groups that has yet to answer a step.
     pub(crate) fn awaited(&self) -> u16 {
         match self {
-            Task::Coordination(it) => it.awaited(),
-            Task::Reading(it) => it.awaited,
-            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => 1,
+            Task::TwoPhaseCommit(it) => it.awaited(),
+            Task::MultiRead(it) => it.awaited,
+            Task::StatusQuery(_) | Task::StatementTask(_) | Task::OutcomeLookupTask(_) => 1,
         }
     }
 
     /// Whether it waits for a group that is late.
     pub(crate) fn is_late(&self) -> bool {
         match self {
-            Task::Coordination(it) => it.is_late,
-            Task::Reading(it) => it.is_late,
-            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => false,
+            Task::TwoPhaseCommit(it) => it.is_late,
+            Task::MultiRead(it) => it.is_late,
+            Task::StatusQuery(_) | Task::StatementTask(_) | Task::OutcomeLookupTask(_) => false,
         }
     }
 
     /// Acts on the time that has passed. That never ends it. A statement's own requests end at its deadline.
     pub(crate) fn inspect(&mut self, owner: u64, turn: &mut Turn<'_, T>) {
         match self {
-            Task::Coordination(it) => it.inspect(owner, turn),
-            Task::Reading(it) => it.inspect(turn),
-            Task::Inquiry(_) | Task::Stating(_) | Task::Tracing(_) => {}
+            Task::TwoPhaseCommit(it) => it.inspect(owner, turn),
+            Task::MultiRead(it) => it.inspect(turn),
+            Task::StatusQuery(_) | Task::StatementTask(_) | Task::OutcomeLookupTask(_) => {}
         }
     }
 
-    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
+    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> TaskState {
         match self {
-            Task::Coordination(it) => it.hear(token, reply, turn),
-            Task::Inquiry(it) => it.hear(token, &reply, turn),
-            Task::Reading(it) => it.hear(token, reply, turn),
-            Task::Stating(it) => it.hear(token, reply, turn),
-            Task::Tracing(it) => it.hear(token, &reply, turn),
+            Task::TwoPhaseCommit(it) => it.hear(token, reply, turn),
+            Task::StatusQuery(it) => it.hear(token, &reply, turn),
+            Task::MultiRead(it) => it.hear(token, reply, turn),
+            Task::StatementTask(it) => it.hear(token, reply, turn),
+            Task::OutcomeLookupTask(it) => it.hear(token, &reply, turn),
         }
     }
 }

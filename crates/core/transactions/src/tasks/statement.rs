@@ -5,7 +5,7 @@
 //! intents that are there must end, and only then is the group's time taken. Or it may be a payment under a standing
 //! prepare, whose credit has not come. Its holder's time is beyond that, so each holder is asked.
 
-use super::Standing;
+use super::TaskState;
 use crate::{
     Caller,
     interface::{Action, LATE_AFTER, Token, Turn, request_for},
@@ -17,7 +17,7 @@ use quillmark_proto::{
     Refusal, Reply, Request, Statement, limits::check_time, op::Kind, refusal::Reason,
 };
 
-pub(crate) struct Stating<T> {
+pub(crate) struct StatementTask<T> {
     group: GroupId,
     /// Without its operation.
     request: Request,
@@ -49,16 +49,16 @@ enum Awaited {
     Answer,
 }
 
-impl<T> Stating<T> {
+impl<T> StatementTask<T> {
     pub(crate) fn begin(
         (group, request, statement, ticket): (GroupId, Request, Statement, T),
         has_prepares: bool,
         owner: u64,
         turn: &mut Turn<'_, T>,
-    ) -> Stating<T> {
+    ) -> StatementTask<T> {
         let (ticket, awaited) = (Some(ticket), Awaited::Try);
         let (holders_time, has_drained, through) = (None, false, statement.through);
-        let mut it = Stating {
+        let mut it = StatementTask {
             group,
             request,
             statement,
@@ -77,7 +77,7 @@ impl<T> Stating<T> {
         it
     }
 
-    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> Standing {
+    pub(crate) fn hear(&mut self, token: Token, reply: Reply, turn: &mut Turn<'_, T>) -> TaskState {
         let Statement { after, through, .. } = self.statement;
         let is_undated = through == 0 && check_time(reply.time).is_err();
         let reply = match (self.awaited, reply.refusal().map(Refusal::reason)) {
@@ -112,28 +112,28 @@ impl<T> Stating<T> {
             (_, None) => reply,
         };
         turn.reply(self.ticket.take(), reply);
-        Standing::Over
+        TaskState::Over
     }
 
-    fn try_at_once(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+    fn try_at_once(&mut self, token: Token, turn: &mut Turn<'_, T>) -> TaskState {
         self.awaited = Awaited::Try;
         self.submit(self.asking_for_all(), token, turn)
     }
 
-    fn survey(&mut self, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+    fn survey(&mut self, token: Token, turn: &mut Turn<'_, T>) -> TaskState {
         let ops = request_for(&Step::Survey(self.request.account.clone())).ops;
         self.awaited = Awaited::Survey;
         self.submit(Request { ops, ..self.request.clone() }, token, turn)
     }
 
-    fn submit(&self, request: Request, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+    fn submit(&self, request: Request, token: Token, turn: &mut Turn<'_, T>) -> TaskState {
         turn.actions.push(Action::Submit {
             group: self.group,
             request,
             token,
             caller: Caller::NOBODY,
         });
-        Standing::Waiting
+        TaskState::Waiting
     }
 
     /// The survey was made at this `time` of the group.
@@ -143,7 +143,7 @@ impl<T> Stating<T> {
         time: u64,
         token: Token,
         turn: &mut Turn<'_, T>,
-    ) -> Standing {
+    ) -> TaskState {
         self.has_drained |= !survey.has_intents;
         for &(id, (node, holder)) in &survey.holders {
             let step = Step::AskHolder { holder, id, pause: None };
@@ -157,10 +157,10 @@ impl<T> Stating<T> {
         (left, time, latest): (usize, u64, Option<u64>),
         token: Token,
         turn: &mut Turn<'_, T>,
-    ) -> Standing {
+    ) -> TaskState {
         if left > 0 {
             self.awaited = Awaited::Holders { left, time, latest };
-            return Standing::Waiting;
+            return TaskState::Waiting;
         }
         self.holders_time = latest;
         match latest {
@@ -172,7 +172,7 @@ impl<T> Stating<T> {
     }
 
     /// The group could not answer, and its own time was `time`.
-    fn wait(&mut self, time: u64, token: Token, turn: &mut Turn<'_, T>) -> Standing {
+    fn wait(&mut self, time: u64, token: Token, turn: &mut Turn<'_, T>) -> TaskState {
         if self.through == 0 && self.statement.after <= time {
             let Some(holders_time) = self.holders_time else { return self.survey(token, turn) };
             if !self.has_drained {
@@ -184,19 +184,19 @@ impl<T> Stating<T> {
             return self.await_entry();
         }
         self.awaited = Awaited::Answer;
-        Standing::Asking(self.asking_for_all())
+        TaskState::Asking(self.asking_for_all())
     }
 
-    fn drain(&mut self, time: u64) -> Standing {
+    fn drain(&mut self, time: u64) -> TaskState {
         self.awaited = Awaited::Draining;
-        Standing::Asking(self.asking_for(Statement { through: time, ..<_>::default() }))
+        TaskState::Asking(self.asking_for(Statement { through: time, ..<_>::default() }))
     }
 
     /// Any entry brings the group's time up to the leader's.
-    fn await_entry(&mut self) -> Standing {
+    fn await_entry(&mut self) -> TaskState {
         let ops = request_for(&Step::Forget(Vec::new())).ops;
         self.awaited = Awaited::Entry;
-        Standing::Asking(Request { ops, request_id: <_>::default(), ..self.request.clone() })
+        TaskState::Asking(Request { ops, request_id: <_>::default(), ..self.request.clone() })
     }
 
     fn asking_for_all(&self) -> Request {

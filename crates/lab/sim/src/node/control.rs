@@ -63,7 +63,7 @@ impl Simulation {
         self.later(node, MAIL_DELAY, Step::Control(event));
     }
 
-    pub(crate) fn coordinate(&mut self, node: NodeId, event: Event) {
+    pub(crate) fn run_control_plane(&mut self, node: NodeId, event: Event) {
         if let Event::Trust(incarnation) = event {
             self.note_trust(node, incarnation);
         }
@@ -93,7 +93,7 @@ impl Simulation {
             self.process(node).control_plane.handle(space, now, unix_micros);
             let hot_work = Event::HotWork(self.take_hot_work(node));
             self.process(node).control_plane.handle(hot_work, now, unix_micros);
-            self.coordinate(node, Event::Tick);
+            self.run_control_plane(node, Event::Tick);
         }
     }
 

@@ -5,7 +5,7 @@ use crate::{
     simulation::Simulation,
     world::{Caller, Expirer, Step},
 };
-use quillmark_ledger::{Errand, Expiry, Head, Thresholds};
+use quillmark_ledger::{Expiry, Head, HistoryRpc, Thresholds};
 use quillmark_model::{Data, Disk, GroupId, METADATA_GROUP, NodeId};
 use quillmark_placement::Command;
 use quillmark_replica::Role;
@@ -76,7 +76,7 @@ impl Simulation {
         let is_due = |group: &GroupId| {
             let head = process.data.applied(*group).and_then(|it| Head::of(&it));
             process.replicas.get(group).is_some_and(|it| it.replica.status().role == Role::Leader)
-                && head.is_some_and(|it| it.extent.is_due(through))
+                && head.is_some_and(|it| it.bounds.is_due(through))
         };
         groups.filter(is_due).collect()
     }
@@ -94,8 +94,8 @@ impl Simulation {
         };
         for group in groups.split_off(groups.len().saturating_sub(GROUPS_AT_ONCE)) {
             self.counts.note("aging: expiries");
-            let errand = Errand::Expire(Expiry::through(limit.min(wanted)));
-            self.run_errand(node, (group, errand, 0), Caller::Expiry(group));
+            let history_rpc = HistoryRpc::Expire(Expiry::through(limit.min(wanted)));
+            self.run_history_rpc(node, (group, history_rpc, 0), Caller::Expiry(group));
         }
     }
 
@@ -104,7 +104,7 @@ impl Simulation {
         for other in nodes {
             if let Some(disk) = self.disk_that_answers(node, other) {
                 let (now, _) = self.clocks(other);
-                permit.hear(disk, self.process(other).budget.holds.held(now));
+                permit.hear(disk, self.process(other).budget.protected_timestamps.held(now));
             }
         }
         Some(permit)

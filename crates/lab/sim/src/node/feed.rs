@@ -6,7 +6,7 @@ use crate::{
     world::{CallId, Caller, Packet, Running, Step, Ticket, Waiter},
 };
 use quillmark_feed::{Answer, Call, Question, Refused, Report, read_in_bulk};
-use quillmark_ledger::Errand;
+use quillmark_ledger::HistoryRpc;
 use quillmark_model::{Data, GroupId, NodeId};
 use quillmark_runtime::feed::{self as runtime, ReplicaStatus};
 
@@ -18,13 +18,17 @@ impl Simulation {
         call: CallId,
         question: Question,
     ) {
-        if let Question::Errand { group, errand, heard } = question {
-            return self.run_errand(node, (group, errand, heard), Caller::Stream(from, call));
+        if let Question::HistoryRpc { group, history_rpc, heard } = question {
+            return self.run_history_rpc(
+                node,
+                (group, history_rpc, heard),
+                Caller::Stream(from, call),
+            );
         }
-        if let Question::Read { stretches, wants_digest } = question {
+        if let Question::Read { time_ranges, wants_digest } = question {
             let process = self.process(node);
-            let (excerpts, _) = read_in_bulk(&stretches, wants_digest, |group, stretch| {
-                runtime::read(process.view.as_ref()?, &process.data, group, stretch)
+            let (excerpts, _) = read_in_bulk(&time_ranges, wants_digest, |group, time_range| {
+                runtime::read(process.view.as_ref()?, &process.data, group, time_range)
             });
             self.counts.add("feed: reads of history", excerpts.len() as u64);
             self.counts.add("feed: reads in bulk", excerpts.iter().flatten().count() as u64);
@@ -55,23 +59,25 @@ impl Simulation {
         })
     }
 
-    pub(crate) fn run_errand(
+    pub(crate) fn run_history_rpc(
         &mut self,
         node: NodeId,
-        (group, errand, heard): (GroupId, Errand, u64),
+        (group, history_rpc, heard): (GroupId, HistoryRpc, u64),
         caller: Caller,
     ) {
-        trace!(self, "node {node} gets an errand for group {group}: {errand:?}");
-        self.counts.note(match errand {
-            Errand::Expire(_) => "feed: expiries",
-            Errand::Read(_) => "feed: reads of history",
-            Errand::Promote(_) => "feed: promotions",
-            Errand::Pass => "feed: entries asked for",
+        trace!(self, "node {node} gets an errand for group {group}: {history_rpc:?}");
+        self.counts.note(match history_rpc {
+            HistoryRpc::Expire(_) => "feed: expiries",
+            HistoryRpc::Read(_) => "feed: reads of history",
+            HistoryRpc::Promote(_) => "feed: promotions",
+            HistoryRpc::Pass => "feed: entries asked for",
         });
         self.reach_time(node, heard);
         let ticket = self.issue_ticket(caller);
         self.open_ticket(node, Ticket::Client(ticket));
-        self.wire(node, |io| runtime::run_errand(io, group, errand, heard, Waiter::Client(ticket)));
+        self.wire(node, |io| {
+            runtime::run_history_rpc(io, group, history_rpc, heard, Waiter::Client(ticket))
+        });
     }
 
     /// Makes a stream's calls, and returns when it wants its next turn.

@@ -33,7 +33,7 @@ impl Simulation {
     pub(crate) fn wire<R>(&mut self, node: NodeId, call: impl FnOnce(&Host<'_>) -> R) -> R {
         let budget = self.process(node).budget.clone();
         let frame_filter = self.process(node).frame_filter.clone();
-        let payments = self.process(node).manager.payments.clone();
+        let payments = self.process(node).coordinator.payments.clone();
         let host = Host {
             simulation: RefCell::new(self),
             node,
@@ -137,8 +137,8 @@ impl Io for Host<'_> {
         self.simulation().tell(self.node, event);
     }
 
-    fn manage(&self, event: quillmark_transactions::Event<Waiter>) {
-        self.simulation().tell_manager(self.node, event);
+    fn coordinate(&self, event: quillmark_transactions::Event<Waiter>) {
+        self.simulation().tell_coordinator(self.node, event);
     }
 
     fn payments(&self) -> Option<&Payments<AttemptId>> {
@@ -146,7 +146,7 @@ impl Io for Host<'_> {
     }
 
     fn is_shut(&self, group: GroupId) -> bool {
-        self.simulation().process(self.node).manager.shut.contains(&group)
+        self.simulation().process(self.node).coordinator.shut.contains(&group)
     }
 
     fn write(&self, jobs: impl IntoIterator<Item = Job>) {

@@ -5,11 +5,11 @@
 mod appliers;
 mod care;
 mod control;
+mod coordinator;
 mod expiry;
 mod feed;
 mod io;
 mod log;
-mod manager;
 mod reports;
 mod snapshots;
 mod spool;
@@ -18,13 +18,13 @@ mod workers;
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
     simulation::Simulation,
-    world::{EPOCH, Event, Expirer, Log, Machine, ManagerSeat, Packet, Process, Spool, Step},
+    world::{CoordinatorSeat, EPOCH, Event, Expirer, Log, Machine, Packet, Process, Spool, Step},
 };
 use quillmark_control::{ControlPlane, Settings, StartError, StopReason, next_incarnation};
 use quillmark_model::{DiskId, Moment, NodeId};
 use quillmark_replica::Budget;
 use quillmark_runtime::spool::ended;
-use quillmark_transactions::Holds;
+use quillmark_transactions::ProtectedTimestamps;
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 impl Simulation {
@@ -77,9 +77,10 @@ impl Simulation {
         }
         machine.latest_incarnation = machine.latest_incarnation.max(Some(incarnation));
         let mut budget = Budget::new(self.scenario.limits);
-        budget.holds = Holds::lasting(Duration::from_micros(crate::aging::HOLD));
+        budget.protected_timestamps =
+            ProtectedTimestamps::lasting(Duration::from_micros(crate::aging::HOLD));
         if !unloaded.is_empty() {
-            budget.holds.note_gap(Moment(0));
+            budget.protected_timestamps.note_gap(Moment(0));
         }
         machine.process = Some(Process {
             spares: <_>::default(),
@@ -103,9 +104,9 @@ impl Simulation {
             loading: Vec::new(),
             replicas: BTreeMap::new(),
             appliers: BTreeMap::new(),
-            manager: ManagerSeat::new(
+            coordinator: CoordinatorSeat::new(
                 incarnation.0 ^ u64::from(node).reverse_bits(),
-                self.scenario.trade.as_ref().map(|it| it.thrift).unwrap_or_default(),
+                self.scenario.trade.as_ref().map(|it| it.last_agent).unwrap_or_default(),
                 self.scenario.trade.as_ref().and_then(|it| it.standing),
             ),
             log: Log::default(),
@@ -153,13 +154,13 @@ impl Simulation {
     pub(crate) fn step(&mut self, node: NodeId, step: Step) {
         match step {
             Step::Tick => self.tick(node),
-            Step::Control(event) => self.coordinate(node, event),
+            Step::Control(event) => self.run_control_plane(node, event),
             Step::Timer(group) => self.ring(node, group),
             Step::Turn(group) => self.take_turn(node, group),
             Step::EndTurn(group, effects) => self.end_turn(node, group, *effects),
             Step::Measure(requester, groups) => self.measure(node, requester, groups),
             Step::Apply(group) => self.apply(node, group),
-            Step::Manage => self.manage(node),
+            Step::Manage => self.coordinate(node),
             Step::Dial(call, hint) => self.dial(node, call, hint),
             Step::GiveUp(call) => self.give_up(node, call),
             Step::GiveUpQuestion(call) => {

@@ -365,17 +365,18 @@ pub(crate) fn decode(entry: &Entry) -> Membership {
 /// They are listed here, so that a step which the ledger puts in the wrong class is caught.
 fn begins_nothing(request: &Request) -> bool {
     use Step::{
-        Collect, Decide, Deposit, Errand, Forget, Inquire, Reconcile, Resolve, Retract, Seal,
+        Collect, Decide, Deposit, Forget, HistoryRpc, QueryStatus, Reconcile, Resolve, Seal,
+        WithdrawVote,
     };
     matches!(
         Step::of(request),
         Some(
-            Inquire(_)
-                | Retract(_)
+            QueryStatus(_)
+                | WithdrawVote(_)
                 | Decide(..)
                 | Resolve(..)
                 | Forget(_)
-                | Errand(_)
+                | HistoryRpc(_)
                 | Deposit(_)
                 | Seal(_)
                 | Collect(_)

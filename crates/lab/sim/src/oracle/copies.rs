@@ -2,7 +2,7 @@
 
 use super::{Heritage, Oracle, reference::Reference};
 use crate::world::Contents;
-use quillmark_ledger::{MemoryData, Proof, Sums, prove};
+use quillmark_ledger::{ContentChecksum, MemoryData, Proof, prove};
 use quillmark_model::{Applied, CopyId, GroupId, IncarnationId, METADATA_GROUP, NodeId, ReplicaId};
 use quillmark_placement::Map;
 use quillmark_proto::{Reply, Request};
@@ -107,7 +107,7 @@ impl Oracle {
 }
 
 fn proof_of(applied: &Applied, contents: &Contents) -> Proof {
-    let mut sums = Sums::default();
+    let mut sums = ContentChecksum::default();
     contents.iter().for_each(|(key, value)| sums.add(key, value));
     prove(applied, sums)
 }

@@ -4,7 +4,7 @@
 //! How soon is up to the ledger, so the oracle asks one which it refuses, and nothing else.
 
 use super::reference::Reference;
-use quillmark_ledger::{Batch, Command, Heading};
+use quillmark_ledger::{Batch, Command, EntryHeader};
 use quillmark_model::Membership;
 
 pub(super) struct Expiry(Reference);
@@ -21,7 +21,13 @@ impl Expiry {
         let mut refusals = Vec::new();
         let entry = Command::Writes(batch.clone()).to_entry(
             1,
-            Heading { agreed: None, is_short: false, is_second: false, is_third: false, time: 1 },
+            EntryHeader {
+                agreed: None,
+                is_short: false,
+                is_second: false,
+                is_third: false,
+                time: 1,
+            },
         );
         self.0
             .run(&entry, |_, reply| refusals.push(reply.is_some_and(|it| it.refusal().is_some())));

@@ -45,7 +45,7 @@ impl Past {
                 let Command::Writes(batch) = entry.command else { continue };
                 for request in batch.requests.iter().filter(|it| !it.ends_work()) {
                     let past = self.on_arrival.get(&key(incarnation, write.group, request));
-                    if entry.heading.time <= *past.unwrap_or(&self.time) {
+                    if entry.header.time <= *past.unwrap_or(&self.time) {
                         self.doomed.insert((write.group, index, raw.term));
                     }
                 }

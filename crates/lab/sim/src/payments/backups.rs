@@ -105,7 +105,7 @@ impl Simulation {
         let records = reader.read_whole(&contents);
         self.counts.note(match records {
             None => "cuts: readings that failed their proof",
-            Some(_) if head.has_unsettled => "cuts: readings beside unsettled changes",
+            Some(_) if head.has_unfinalized => "cuts: readings beside unsettled changes",
             Some(_) if head.has_changed_after(time) => "cuts: readings that undid changes",
             Some(_) => "cuts: other readings",
         });

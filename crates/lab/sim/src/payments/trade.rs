@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_proto::{Leg, Op, Statement, Transact, op::Kind};
-use quillmark_transactions::{Thrift, standing::Policy};
+use quillmark_transactions::{LastAgentPolicy, standing::Policy};
 use std::time::Duration;
 
 const BALANCE: &str = MONEY[0];
@@ -27,7 +27,7 @@ pub(crate) struct Trade {
     pub(crate) leaps: u64,
     /// How many times as long as it should a node waits for a step's reply. No timer bears on safety.
     pub(crate) stretch: u64,
-    pub(crate) thrift: Thrift,
+    pub(crate) last_agent: LastAgentPolicy,
     /// Present if nodes pay under standing prepares.
     pub(crate) standing: Option<Policy>,
 }
@@ -74,7 +74,7 @@ impl Trade {
             mishaps: rng.pick(&[0, 0, 3, 20]),
             stretch: rng.pick(&[1, 1, 10]),
             leaps: rng.pick(&[0, 5, 50]),
-            thrift: Thrift::default(),
+            last_agent: LastAgentPolicy::default(),
             standing: None,
         }
     }

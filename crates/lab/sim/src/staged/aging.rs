@@ -7,7 +7,7 @@ use crate::{
     simulation::Simulation,
     world::Absence,
 };
-use quillmark_ledger::Extent;
+use quillmark_ledger::HistoryBounds;
 use quillmark_model::METADATA_GROUP;
 use quillmark_placement::Change;
 use quillmark_proto::Op;
@@ -48,7 +48,7 @@ impl Simulation {
 
     #[track_caller]
     fn demand_expiry_within(&mut self, timeout: Micros) {
-        let is_bare = |it: Extent| it.kept_after == it.last_change;
+        let is_bare = |it: HistoryBounds| it.kept_after == it.last_change;
         let are_gone = |it: &Simulation| {
             it.nodes().all(|node| {
                 it.extents_on(node).filter(|&it| is_bare(it)).count() == GROUPS as usize

@@ -62,7 +62,7 @@ impl Simulation {
         time.expect("that node takes no write")
     }
 
-    fn errands(&self) -> [u64; 2] {
+    fn history_rpcs(&self) -> [u64; 2] {
         ["feed: reads of history", "feed: entries asked for"].map(|name| self.counts.get(name))
     }
 }
@@ -72,7 +72,7 @@ fn a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second()
     let mut simulation = market(0);
     simulation.follow_at(1, None);
     simulation.run_for(3 * SECOND);
-    let before = simulation.errands();
+    let before = simulation.history_rpcs();
     for turn in 0..100 {
         let payment = simulation.ask(transfer(1 + turn % 9, 0, 1, None));
         simulation.outcome_within(20 * MILLISECOND, payment);
@@ -82,7 +82,7 @@ fn a_consumer_that_keeps_up_costs_no_read_and_no_entry_and_lags_under_a_second()
         simulation.run_for(turn % 3 * 50 * MILLISECOND);
     }
     simulation.run_for(30 * SECOND);
-    assert_eq!(simulation.errands(), before);
+    assert_eq!(simulation.history_rpcs(), before);
     simulation.demand_balanced_books();
 }
 
@@ -172,7 +172,7 @@ fn a_node_that_cannot_be_polled_has_its_groups_followed_by_entries() {
     simulation.keep_polls_from(vec![leader]);
     let time = simulation.write_at(leader);
     simulation.await_watermark(time);
-    assert!(simulation.errands()[1] > 0);
+    assert!(simulation.history_rpcs()[1] > 0);
     simulation.demand_balanced_books();
 }
 

@@ -9,7 +9,7 @@ impl Simulation {
     fn damage_map(&mut self, node: NodeId, damage: Damage) {
         trace!(self, "the map of node {node} suffers {damage:?}");
         self.machine(node).has_bad_map = true;
-        self.coordinate(node, Event::DamageMap(damage));
+        self.run_control_plane(node, Event::DamageMap(damage));
     }
 
     fn has_right_map(&self, node: NodeId) -> bool {

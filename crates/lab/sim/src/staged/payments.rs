@@ -223,7 +223,7 @@ fn a_read_waits_for_a_late_group_whose_members_only_other_nodes_hear() {
         simulation.nodes_of(far)[1..].iter().flat_map(|&it| [(reader, it), (it, reader)]).collect();
     simulation.begin_absence(Absence::Cut(cuts));
     simulation.run_for(2 * SECOND);
-    simulation.withhold_steps(|_, step| matches!(step, Step::Look { .. }));
+    simulation.withhold_steps(|_, step| matches!(step, Step::Read { .. }));
     let legs = vec![on(0, Op::get("balance")), on(far, Op::get("balance"))];
     let read = simulation.ask(whole(legs, ""));
     simulation.run_for(SECOND);

@@ -1,6 +1,6 @@
 //! A machine, and the process that runs on it.
 
-use super::{ApplierSeat, Event, Log, ManagerSeat, Seat, Spool, Ticket};
+use super::{ApplierSeat, CoordinatorSeat, Event, Log, Seat, Spool, Ticket};
 use crate::{
     disk::Disk,
     event_queue::{Micros, SECOND},
@@ -79,7 +79,7 @@ pub(crate) struct Process {
     pub(crate) loading: Vec<GroupId>,
     pub(crate) replicas: BTreeMap<GroupId, Seat>,
     pub(crate) appliers: BTreeMap<GroupId, ApplierSeat>,
-    pub(crate) manager: ManagerSeat,
+    pub(crate) coordinator: CoordinatorSeat,
     pub(crate) log: Log,
     pub(crate) spool: Spool,
     /// Whether spooled entries have arrived since the last report on the disk.

@@ -25,7 +25,7 @@ pub(crate) use feed::{Consumer, Running};
 pub(crate) use limp::Limp;
 pub(crate) use machine::{Care, EPOCH, Expirer, Machine, Process, Twin};
 pub(crate) use network::{Contents, Network, Packet, Transfer, Weather};
-pub(crate) use payments::{CallId, Caller, ManagerSeat, Payments, StepCall};
+pub(crate) use payments::{CallId, Caller, CoordinatorSeat, Payments, StepCall};
 pub(crate) use queues::{ApplierSeat, Job, Log, RECENT_SYNCS, Seat, Spool, Ticket, Waiter};
 
 use crate::event_queue::Micros;

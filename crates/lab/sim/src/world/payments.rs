@@ -4,7 +4,9 @@ use super::Waiter;
 use crate::{event_queue::Micros, oracle::AttemptId};
 use quillmark_model::{GroupId, IncarnationId, NodeId};
 use quillmark_proto::Request;
-use quillmark_transactions::{Event, Manager, Thrift, Token, standing::Policy};
+use quillmark_transactions::{
+    Event, LastAgentPolicy, Token, TransactionCoordinator, standing::Policy,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
@@ -32,7 +34,7 @@ pub(crate) enum Caller {
     Expiry(GroupId),
 }
 
-/// A step that a manager awaits the reply to.
+/// A step that a transaction coordinator awaits the reply to.
 pub(crate) struct StepCall {
     pub(crate) incarnation: IncarnationId,
     pub(crate) token: Token,
@@ -44,8 +46,8 @@ pub(crate) struct StepCall {
     pub(crate) pause: Micros,
 }
 
-pub(crate) struct ManagerSeat {
-    pub(crate) manager: Manager<Waiter>,
+pub(crate) struct CoordinatorSeat {
+    pub(crate) coordinator: TransactionCoordinator<Waiter>,
     /// Present if the seed has standing prepares.
     pub(crate) payments: Option<Rc<quillmark_runtime::Payments<AttemptId>>>,
     pub(crate) events: Vec<Event<Waiter>>,
@@ -53,10 +55,20 @@ pub(crate) struct ManagerSeat {
     pub(crate) shut: BTreeSet<GroupId>,
 }
 
-impl ManagerSeat {
-    pub(crate) fn new(name: u64, thrift: Thrift, policy: Option<Policy>) -> ManagerSeat {
+impl CoordinatorSeat {
+    pub(crate) fn new(
+        name: u64,
+        last_agent: LastAgentPolicy,
+        policy: Option<Policy>,
+    ) -> CoordinatorSeat {
         let payments = policy.map(|it| Rc::new(quillmark_runtime::Payments::new(name, it)));
         let (events, timer, shut) = Default::default();
-        ManagerSeat { manager: Manager::new(name, thrift), payments, events, timer, shut }
+        CoordinatorSeat {
+            coordinator: TransactionCoordinator::new(name, last_agent),
+            payments,
+            events,
+            timer,
+            shut,
+        }
     }
 }

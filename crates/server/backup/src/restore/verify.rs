@@ -14,7 +14,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use quillmark_ledger::{Legibility, weight_of};
+use quillmark_ledger::{Decodability, weight_of};
 use quillmark_proto::{
     BackupIndex, BackupManifest, BackupPlan, HashRange, UnprovedGroup, account_hash,
 };
@@ -173,7 +173,7 @@ impl Backup {
         // No cluster would take a record that is illegible, or a second value for one key.
         let mut keys = BTreeSet::new();
         let is_kept = |Record { account, key, value }: &Record| {
-            Legibility::is_restorable(account, key, value, self.time)
+            Decodability::is_restorable(account, key, value, self.time)
                 && (key.is_empty() || keys.insert(weight_of(account, key, &[])))
         };
         self.sift_slice(slice, tally, is_kept, take).await

@@ -50,10 +50,10 @@ fn page(
         }
         page.led.push(group);
         let Some(head) = node.state.applied(group).and_then(|it| Head::of(&it)) else { continue };
-        let unsure_through = head.bar.max(head.extent.kept_after);
+        let unsure_through = head.abort_watermark.max(head.bounds.kept_after);
         if !ids.is_empty() && unsure_through > after {
             page.unsure_through.insert(group, unsure_through);
-            page.expired_through.insert(group, head.extent.kept_after);
+            page.expired_through.insert(group, head.bounds.kept_after);
             bytes += 2 * size_of::<(GroupId, u64)>();
         }
         if ids.is_empty() && head.final_through < head.time {
@@ -176,7 +176,7 @@ fn remnant(view: &View, assignment: &Assignment) -> Option<Vec<NodeId>> {
 }
 
 fn is_in_doubt(node: &Node, group: GroupId, intent: &Intent) -> bool {
-    node.manager.doubts.lock().contains(&(group, attempt_of(intent)))
+    node.coordinator.doubts.lock().contains(&(group, attempt_of(intent)))
 }
 
 fn attempt_of(intent: &Intent) -> Attempt {

@@ -6,7 +6,7 @@ use quillmark_model::{Data, Disk, DiskId, LatestObserved, ReplicaId};
 use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
 use quillmark_runtime::{
     Io,
-    expiry::{Held, is_hold_taken},
+    expiry::{Protected, is_hold_taken},
     revival::Log,
     time::{self, Leadership},
     transactions,
@@ -19,7 +19,7 @@ pub(crate) fn latest_observed(node: &Node, request: GetHorizonRequest) -> Option
     if request.only_time {
         return Some(NodeHorizon { time: time::latest(node), ..<_>::default() });
     }
-    request.hold_after.inspect(|&after| node.budget.holds.renew(after, node.now()));
+    request.hold_after.inspect(|&after| node.budget.protected_timestamps.renew(after, node.now()));
     let is_bad = |group| node.state.applied(group).is_some_and(|it| Head::of(&it).is_none());
     let is_loaded = node.loaded.load(SeqCst);
     let mut bad_heads = Vec::from_iter(node.state.marks().troubled_groups());
@@ -27,7 +27,8 @@ pub(crate) fn latest_observed(node: &Node, request: GetHorizonRequest) -> Option
     let (disk, LatestObserved { time, map_version, kept_after }) =
         transactions::latest_observed(node)?;
     let disk = Some(DiskName { node: disk.node, id: disk.id.0 });
-    let Held { after: held_after, is_incomplete } = node.budget.holds.held(node.now());
+    let Protected { after: held_after, is_incomplete } =
+        node.budget.protected_timestamps.held(node.now());
     let leadership_of =
         |group| node.replicas.inspect(group, Leadership::of).unwrap_or(Leadership::Vacant);
     let vouches = || {

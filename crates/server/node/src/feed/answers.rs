@@ -3,7 +3,7 @@
 use super::{cuts::await_closed_timestamp, decode, encode_answer};
 use crate::{Node, path::Waiter};
 use quillmark_feed::{Answer, Question, Report, read_in_bulk};
-use quillmark_ledger::{Errand, Stretch};
+use quillmark_ledger::{HistoryRpc, TimeRange};
 use quillmark_model::{Data, GroupId};
 use quillmark_proto::{FeedMessage, limits::LISTED_MESSAGES};
 use quillmark_runtime::feed::{self as runtime, ReplicaStatus};
@@ -13,11 +13,11 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 /// What one counts as in pacing, beside its result.
-const ERRAND_BYTES: usize = 8 << 10;
+const HISTORY_RPC_BYTES: usize = 8 << 10;
 /// The same for a group that is read in bulk, and so shares blocks with its neighbours.
 const GROUP_BYTES: usize = 2 << 10;
 /// Several times what a stream asks for at once.
-const MAX_STRETCHES: usize = 1_024;
+const MAX_TIME_RANGES: usize = 1_024;
 
 /// `Admin.AskFeed`.
 pub(crate) async fn answer_peer(
@@ -27,7 +27,7 @@ pub(crate) async fn answer_peer(
     let mut question =
         decode(&message).ok_or_else(|| Status::invalid_argument("the question is malformed"))?;
     // Only a group's leader decides what expires, by the map and the holds.
-    if matches!(question, Question::Errand { errand: Errand::Expire(_), .. }) {
+    if matches!(question, Question::HistoryRpc { history_rpc: HistoryRpc::Expire(_), .. }) {
         return Err(Status::failed_precondition(
             "history expires at no caller's word: see `quillmark history --help`",
         ));
@@ -39,11 +39,11 @@ pub(crate) async fn answer_peer(
             false
         }
         Question::Close { .. } => true,
-        Question::Read { stretches, .. } => stretches.len() > MAX_STRETCHES,
-        Question::Errand { errand: Errand::Promote(_), .. } => {
+        Question::Read { time_ranges, .. } => time_ranges.len() > MAX_TIME_RANGES,
+        Question::HistoryRpc { history_rpc: HistoryRpc::Promote(_), .. } => {
             return Err(Status::failed_precondition("only a group's leader promotes its balances"));
         }
-        Question::Poll(_) | Question::Errand { .. } => false,
+        Question::Poll(_) | Question::HistoryRpc { .. } => false,
     };
     if is_too_long {
         return Err(Status::invalid_argument("the question names too many groups"));
@@ -65,9 +65,11 @@ pub(super) async fn answer(node: &Arc<Node>, question: Question) -> Answer {
             await_closed_timestamp(node, heard).await;
             report(node.clone(), question).await
         }
-        Question::Read { stretches, wants_digest } => read(node, stretches, wants_digest).await,
-        Question::Errand { group, .. } if group >= node.settings.cluster.groups => None,
-        Question::Errand { group, errand, heard } => run_errand(node, group, errand, heard).await,
+        Question::Read { time_ranges, wants_digest } => read(node, time_ranges, wants_digest).await,
+        Question::HistoryRpc { group, .. } if group >= node.settings.cluster.groups => None,
+        Question::HistoryRpc { group, history_rpc, heard } => {
+            run_history_rpc(node, group, history_rpc, heard).await
+        }
     };
     answer.unwrap_or(Answer::Again(0))
 }
@@ -89,15 +91,15 @@ fn report_now(node: &Node, question: &Question) -> Option<Report> {
 
 async fn read(
     node: &Arc<Node>,
-    stretches: Vec<(GroupId, Stretch)>,
+    time_ranges: Vec<(GroupId, TimeRange)>,
     wants_digest: bool,
 ) -> Option<Answer> {
     let (place, shared) = (node.feed.readers.clone().acquire_owned().await, node.clone());
     let reading = node.snapshots.runtime().spawn_blocking(move || {
         let view = shared.view.load_full();
         let read =
-            |group, stretch: &_| runtime::read(view.as_ref()?, &shared.state, group, stretch);
-        (read_in_bulk(&stretches, wants_digest, read), place)
+            |group, time_range: &_| runtime::read(view.as_ref()?, &shared.state, group, time_range);
+        (read_in_bulk(&time_ranges, wants_digest, read), place)
     });
     let ((excerpts, bytes), _place) = reading.await.ok()?;
     node.feed.reads.add(excerpts.len() as u64);
@@ -105,26 +107,26 @@ async fn read(
     Some(Answer::Excerpts(excerpts))
 }
 
-pub(crate) async fn run_errand(
+pub(crate) async fn run_history_rpc(
     node: &Node,
     group: GroupId,
-    errand: Errand,
+    history_rpc: HistoryRpc,
     heard: u64,
 ) -> Option<Answer> {
-    let _place = node.feed.errands.acquire().await;
-    let counter = match errand {
-        Errand::Expire(_) => &node.feed.expiries,
-        Errand::Read(_) => &node.feed.reads,
-        Errand::Pass => &node.feed.entries,
-        Errand::Promote(_) => &node.feed.promotions,
+    let _place = node.feed.history_rpcs.acquire().await;
+    let counter = match history_rpc {
+        HistoryRpc::Expire(_) => &node.feed.expiries,
+        HistoryRpc::Read(_) => &node.feed.reads,
+        HistoryRpc::Pass => &node.feed.entries,
+        HistoryRpc::Promote(_) => &node.feed.promotions,
     };
     let (sender, reply) = oneshot::channel();
     let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-    runtime::run_errand(node, group, errand, heard, waiter);
+    runtime::run_history_rpc(node, group, history_rpc, heard, waiter);
     let answer = Answer::from(reply.await.ok()?);
     if let Answer::Done(result) = &answer {
         counter.add(1);
-        node.snapshots.pace_archiving(ERRAND_BYTES + result.len()).await;
+        node.snapshots.pace_archiving(HISTORY_RPC_BYTES + result.len()).await;
     }
     Some(answer)
 }

@@ -4,7 +4,7 @@ use super::{answers::answer, permits::Permits};
 use crate::Node;
 use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_feed::Question;
-use quillmark_ledger::{Errand, Expiry, Extent, Head, Thresholds};
+use quillmark_ledger::{Expiry, Head, HistoryBounds, HistoryRpc, Thresholds};
 use quillmark_model::{Data, GroupId};
 use quillmark_replica::Role;
 use quillmark_runtime::expiry::Schedule;
@@ -55,7 +55,7 @@ async fn go_round(node: &Arc<Node>, through: Thresholds) -> Result<bool, NoPermi
             Vec::from_iter(groups.into_iter().filter_map(|it| Some((it, extent_of(&shared, it)?))))
         };
         let mut extents = spawn_blocking(read).await.unwrap_or_default();
-        extents.retain(|(_, extent)| extent.is_due(through));
+        extents.retain(|(_, bounds)| bounds.is_due(through));
         let expiries = stream::iter(extents).map(|due| expire(node, due, through, &permits));
         let outcomes: Vec<_> = expiries.buffer_unordered(GROUPS_AT_ONCE).try_collect().await?;
         // Even a group that is done may yet commit a transaction at a time that has expired.
@@ -73,14 +73,14 @@ fn own_groups(node: &Node) -> Vec<GroupId> {
     view.map().spans_of(node.settings.id).flat_map(|span| span.groups.clone()).collect()
 }
 
-fn extent_of(node: &Node, group: GroupId) -> Option<Extent> {
-    Head::of(&node.state.applied(group)?).filter(|head| !head.is_loading).map(|head| head.extent)
+fn extent_of(node: &Node, group: GroupId) -> Option<HistoryBounds> {
+    Head::of(&node.state.applied(group)?).filter(|head| !head.is_loading).map(|head| head.bounds)
 }
 
 /// Goes as far towards `wanted` as it is permitted to, if this node leads the group.
 async fn expire(
     node: &Arc<Node>,
-    (group, extent): (GroupId, Extent),
+    (group, bounds): (GroupId, HistoryBounds),
     wanted: Thresholds,
     permits: &Permits,
 ) -> Result<Outcome, NoPermit> {
@@ -88,12 +88,13 @@ async fn expire(
         return Ok(Outcome::Untouched);
     }
     let through = permits.limit(node).await.ok_or(NoPermit)?.min(wanted);
-    if !extent.is_due(through) {
+    if !bounds.is_due(through) {
         return Ok(Outcome::Untouched);
     }
     let mut step = Expiry::through(through);
     loop {
-        let question = Question::Errand { group, errand: Errand::Expire(step), heard: 0 };
+        let question =
+            Question::HistoryRpc { group, history_rpc: HistoryRpc::Expire(step), heard: 0 };
         let result = answer(node, question).await.result();
         sleep(STEP_PAUSE).await;
         step = match result {

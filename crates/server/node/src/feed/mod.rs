@@ -7,7 +7,7 @@ mod expiry;
 mod permits;
 mod streams;
 
-pub(crate) use answers::{answer_peer, run_errand};
+pub(crate) use answers::{answer_peer, run_history_rpc};
 pub(crate) use cuts::closed;
 pub(crate) use streams::follow;
 
@@ -24,13 +24,13 @@ const REPORTS_AT_ONCE: usize = 4;
 /// Each keeps one read of the disk under way.
 const READERS: usize = 4;
 /// Each may hold an excerpt.
-const ERRANDS_AT_ONCE: usize = 32;
+const HISTORY_RPCS_AT_ONCE: usize = 32;
 
 pub(crate) struct Feed {
     pub(crate) runtime: Handle,
     reporters: Arc<Semaphore>,
     readers: Arc<Semaphore>,
-    errands: Semaphore,
+    history_rpcs: Semaphore,
     streams: Gauge,
     changes_sent: Counter,
     reads: Counter,
@@ -45,7 +45,7 @@ impl Feed {
             runtime,
             reporters: Arc::new(Semaphore::new(REPORTS_AT_ONCE)),
             readers: Arc::new(Semaphore::new(READERS)),
-            errands: Semaphore::new(ERRANDS_AT_ONCE),
+            history_rpcs: Semaphore::new(HISTORY_RPCS_AT_ONCE),
             streams: telemetry.gauge("feed_streams", "Consumers that follow the feed here"),
             changes_sent: telemetry
                 .counter("feed_changes_total", "Changes sent to consumers of the feed"),

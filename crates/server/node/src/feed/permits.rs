@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use quillmark_ledger::Thresholds;
 use quillmark_model::{Disk, DiskId, NodeId};
 use quillmark_proto::{GetHorizonRequest, NodeHorizon};
-use quillmark_runtime::expiry::{Held, Permit};
+use quillmark_runtime::expiry::{Permit, Protected};
 use std::time::Duration;
 use tokio::{
     sync::Mutex,
@@ -46,16 +46,19 @@ impl Permits {
     }
 }
 
-async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Held)> {
+async fn held_at(node: &Node, id: NodeId) -> Option<(Disk, Protected)> {
     if id == node.settings.id {
-        return Some((Disk { node: id, id: node.disk }, node.budget.holds.held(node.clock.now())));
+        return Some((
+            Disk { node: id, id: node.disk },
+            node.budget.protected_timestamps.held(node.clock.now()),
+        ));
     }
     let answer = node.calls().ask(id, GetHorizonRequest::default(), TIMEOUT).await?;
     Some((Disk { node: id, id: DiskId(answer.disk?.id) }, held_in(&answer)))
 }
 
-fn held_in(answer: &NodeHorizon) -> Held {
-    Held { after: answer.held_after, is_incomplete: !answer.has_all_holds }
+fn held_in(answer: &NodeHorizon) -> Protected {
+    Protected { after: answer.held_after, is_incomplete: !answer.has_all_holds }
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! On its way it finds the balances that are not stored where they would stay in memory, and has them moved.
 
 use super::verification::{self, Pace};
-use crate::{Node, feed::run_errand};
+use crate::{Node, feed::run_history_rpc};
 use quillmark_feed::Answer;
 use quillmark_integrity::Finding;
 use quillmark_ledger::ColdNumbers;
@@ -53,9 +53,10 @@ async fn scrub(node: &Node, group: GroupId, pace: Pace) -> Option<()> {
         verification::note(node, group, copy.applied(), report).finding() == Finding::Sound;
     drop(copy);
     let leads = || node.replicas.inspect(group, |it| it.status().role) == Some(Role::Leader);
-    for errand in cold.into_errands().filter(|_| is_sound && group != METADATA_GROUP) {
+    for history_rpc in cold.into_history_rpcs().filter(|_| is_sound && group != METADATA_GROUP) {
         (leads() && !node.state.disk_space().is_short()).then_some(())?;
-        matches!(run_errand(node, group, errand, 0).await?, Answer::Done(_)).then_some(())?;
+        matches!(run_history_rpc(node, group, history_rpc, 0).await?, Answer::Done(_))
+            .then_some(())?;
         node.snapshots.pace_scrubbing(PROMOTION_BYTES).await;
     }
     Some(())

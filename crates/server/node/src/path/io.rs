@@ -2,7 +2,7 @@
 
 use super::{Awaited, Waiter, output};
 use crate::{
-    Node, manager,
+    Node, coordinator,
     snapshots::{self, Order},
 };
 use arc_swap::Guard;
@@ -89,14 +89,14 @@ impl Io for Node {
         self.control.tell(event);
     }
 
-    fn manage(&self, mut event: Managed<Waiter>) {
+    fn coordinate(&self, mut event: Managed<Waiter>) {
         if let Managed::Request { ticket, .. } | Managed::Held { ticket, .. } = &mut event
             && let Waiter::Client(ticket) = ticket
         {
             ticket.leave_untimed();
             ticket.trace().note_coordination();
         }
-        self.manager.post(manager::Mail::Event(event));
+        self.coordinator.post(coordinator::Mail::Event(event));
     }
 
     fn payments(&self) -> Option<&Payments<Ticket>> {
@@ -108,7 +108,7 @@ impl Io for Node {
     }
 
     fn is_shut(&self, group: GroupId) -> bool {
-        self.manager.is_shut(group)
+        self.coordinator.is_shut(group)
     }
 
     fn write(&self, jobs: impl IntoIterator<Item = Job>) {

@@ -1,6 +1,6 @@
 //! What arrives from other nodes.
 
-use crate::{Node, manager, peer_port, snapshots};
+use crate::{Node, coordinator, peer_port, snapshots};
 use bytes::Bytes;
 use quillmark_control::Event;
 use quillmark_model::{DialFailure, Envelope, IncarnationStamp, NodeId};
@@ -25,8 +25,8 @@ impl Inbound for Peers {
     }
 
     fn control_message(&self, from: NodeId, control_message: Bytes) {
-        match manager::Label::of(&control_message) {
-            Some((label, frame)) => self.0.manager.offer_frame(from, label, frame),
+        match coordinator::Label::of(&control_message) {
+            Some((label, frame)) => self.0.coordinator.offer_frame(from, label, frame),
             None if is_recorder_note(&control_message) => {
                 self.0.recorder().hear(from, control_message)
             }
@@ -36,16 +36,16 @@ impl Inbound for Peers {
 
     fn reset(&self, peer: NodeId) {
         self.0.control.tell(Event::LinkReset(peer));
-        self.0.manager.post(manager::Mail::MainLinkFailed(peer));
+        self.0.coordinator.post(coordinator::Mail::MainLinkFailed(peer));
     }
 
     fn dial_failed(&self, node: NodeId, address: &str, failure: DialFailure) {
         self.0.control.tell(Event::DialFailed { node, address: address.into(), failure });
-        self.0.manager.post(manager::Mail::MainLinkFailed(node));
+        self.0.coordinator.post(coordinator::Mail::MainLinkFailed(node));
     }
 
     fn steps(&self, from: NodeId, stream: Bulk) {
-        self.0.manager.post(manager::Mail::Accepted(from, Box::new(stream)));
+        self.0.coordinator.post(coordinator::Mail::Accepted(from, Box::new(stream)));
     }
 
     fn feed(&self, stream: Bulk) {

@@ -6,7 +6,7 @@ use crate::{
 };
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use quillmark_ledger::{Batch, Cache, Command, Heading, Stack};
+use quillmark_ledger::{Batch, Cache, Command, EntryHeader, Stack};
 use quillmark_model::{Applied, Data, Entry, GroupId};
 use quillmark_proto::{Op, Reply, Request, reply::Outcome, unix_micros};
 use quillmark_store::State;
@@ -123,7 +123,7 @@ fn posting(group: u64, arguments: &Arguments, random: &mut SmallRng) -> Entry {
         request_id: noise(random, 16),
         ..<_>::default()
     };
-    let heading = Heading {
+    let heading = EntryHeader {
         agreed: None,
         is_short: false,
         is_second: false,

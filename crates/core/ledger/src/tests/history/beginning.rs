@@ -1,7 +1,7 @@
 //! Where history begins.
 
 use super::*;
-use crate::{Beginning, Errand, Expiry, Scanner, Thresholds, UsedHead};
+use crate::{Beginning, Expiry, HistoryRpc, Scanner, Thresholds, UsedHead};
 
 fn write(group: &mut Group, account: &'static str, op: Op) {
     group.apply(1, vec![Request { account: account.into(), ..request([op]) }]);
@@ -11,7 +11,7 @@ fn write(group: &mut Group, account: &'static str, op: Op) {
 fn with_older_key() -> Group {
     let mut group = Group::default();
     write(&mut group, "alice", Op::put("balance", "1"));
-    group.heading = keeping().heading;
+    group.header = keeping().header;
     group
 }
 
@@ -42,7 +42,7 @@ fn neither_an_expiry_nor_a_restores_bookmark_passes_for_older_data() {
     write(&mut group, quillmark_proto::limits::RESTORE_ACCOUNT, Op::put("key", "1"));
     assert!(beginning(&group).is_empty());
     write(&mut group, "alice", Op::put("key", "1"));
-    let expiry = Errand::Expire(Expiry::through(Thresholds { all: 500, plain: 0 }));
+    let expiry = HistoryRpc::Expire(Expiry::through(Thresholds { all: 500, plain: 0 }));
     group.apply(1, vec![expiry.into_request()]);
     assert_eq!(beginning(&group).time(), 0);
 }

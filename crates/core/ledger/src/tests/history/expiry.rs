@@ -1,7 +1,7 @@
 //! Expiry, and reading a group's changes by their times.
 
 use super::*;
-use crate::{Errand, Excerpt, Expiry, Extent, Head, Place, Stretch, Thresholds};
+use crate::{Excerpt, Expiry, Head, HistoryBounds, HistoryRpc, Place, Thresholds, TimeRange};
 use prost::Message;
 use quillmark_proto::{Change, ChangeBatch, account_hash};
 use std::ops::RangeInclusive;
@@ -12,11 +12,11 @@ impl Group {
         let (through, mut entries) = (Thresholds { all, plain }, 0);
         let mut next = Some(Expiry::through(through));
         while let Some(step) = next {
-            let reply = self.apply(1, vec![Errand::Expire(step).into_request()]).remove(0);
-            (next, entries) = (Errand::result_in(&reply).unwrap(), entries + 1);
+            let reply = self.apply(1, vec![HistoryRpc::Expire(step).into_request()]).remove(0);
+            (next, entries) = (HistoryRpc::result_in(&reply).unwrap(), entries + 1);
             assert_eq!(self.prove(), Proof::Sound);
         }
-        assert!(!self.extent().is_due(through));
+        assert!(!self.bounds().is_due(through));
         entries
     }
 
@@ -33,21 +33,22 @@ impl Group {
     ) -> Option<(Vec<Change>, u64)> {
         let (mut changes, mut quiet, mut next) = (Vec::new(), u64::MAX, Some(Place::default()));
         while let Some(from) = next {
-            let request = Errand::Read(Stretch { after, through, hashes: hashes.clone(), from })
-                .into_request();
+            let request =
+                HistoryRpc::Read(TimeRange { after, through, hashes: hashes.clone(), from })
+                    .into_request();
             let reply =
                 Ledger::open(&self.data, 0, CopyId::BOOTSTRAP, &self.summary, &mut self.cache)
                     .read(&request);
             assert!(reply.encoded_len() < 512 << 10);
-            let excerpt: Excerpt = Errand::result_in(&reply)?;
+            let excerpt: Excerpt = HistoryRpc::result_in(&reply)?;
             changes.extend(ChangeBatch::decode(excerpt.changes).unwrap().changes);
             (quiet, next) = (quiet.min(excerpt.quiet_through), excerpt.rest);
         }
         Some((changes, quiet))
     }
 
-    pub(super) fn extent(&self) -> Extent {
-        Head::of(&self.head()).unwrap().extent
+    pub(super) fn bounds(&self) -> HistoryBounds {
+        Head::of(&self.head()).unwrap().bounds
     }
 
     fn credit(&mut self, account: impl Into<Bytes>) -> u64 {
@@ -67,7 +68,7 @@ fn an_account_answers_for_any_time_after_its_own_last_lost_change() {
     let mut group = keeping();
     let times = ["shop", "shop", "bank"].map(|account| group.credit(account));
     group.expire(0, 500);
-    assert_eq!(group.extent().kept_after, times[2]);
+    assert_eq!(group.bounds().kept_after, times[2]);
     assert_eq!(["shop", "new"].map(|it| group.kept(it)), [(times[1], vec![]), (0, vec![])]);
     assert_eq!(told(group.statement(0, times[1])).values[0].value, "2");
     for (after, through) in [(times[0], 0), (0, times[0])] {
@@ -86,7 +87,7 @@ fn from_its_first_transaction_on_an_account_loses_changes_only_to_an_operator() 
     group.expire(0, 500);
     assert_eq!(group.kept("shop"), (before, vec![vote, later]));
     assert_eq!(group.kept("bank"), (neighbour, vec![]));
-    assert!(group.extent().is_due(Thresholds { all: vote, plain: 0 }));
+    assert!(group.bounds().is_due(Thresholds { all: vote, plain: 0 }));
     group.expire(vote, 0);
     let last = group.credit("shop");
     group.expire(vote, 500);
@@ -126,19 +127,19 @@ fn much_history_is_read_and_expires_in_bounded_steps_and_no_record_is_deleted() 
 #[test]
 fn a_change_that_is_made_behind_a_running_expiry_is_found_by_the_next() {
     let mut group = keeping();
-    group.heading.time = 1_800_000_000_123_456_789;
+    group.header.time = 1_800_000_000_123_456_789;
     (0..300).for_each(|it| _ = group.credit(format!("a{it}")));
     let everything = Thresholds { all: 0, plain: u64::MAX };
     let step = |group: &mut Group, expiry| {
-        let reply = group.apply(1, vec![Errand::Expire(expiry).into_request()]).remove(0);
-        Errand::result_in::<Option<Expiry>>(&reply).unwrap()
+        let reply = group.apply(1, vec![HistoryRpc::Expire(expiry).into_request()]).remove(0);
+        HistoryRpc::result_in::<Option<Expiry>>(&reply).unwrap()
     };
     let second = step(&mut group, Expiry::through(everything)).unwrap();
     (0..300).for_each(|it| _ = group.credit(format!("a{it}")));
     assert_eq!(step(&mut group, second), None);
-    assert!(group.extent().is_due(everything));
+    assert!(group.bounds().is_due(everything));
     group.expire(0, u64::MAX);
-    assert!(group.extent().bare_through.plain >= group.extent().last_change);
+    assert!(group.bounds().bare_through.plain >= group.bounds().last_change);
 }
 
 #[test]
@@ -153,7 +154,7 @@ fn on_a_short_disk_a_large_value_is_freed_at_once_unless_a_transaction_may_keep_
         group.run([Op::put("large", vec![7; 64 << 10])]);
         let delete = Command::Writes(Batch::new(1, vec![request([Op::delete("large")])]));
         let outcome = group
-            .apply_entry(delete.to_entry(1, Heading { is_short: true, ..group.heading }).data)
+            .apply_entry(delete.to_entry(1, EntryHeader { is_short: true, ..group.header }).data)
             .remove(0);
         assert_eq!(outcome.is_err(), has_transacted);
         let Ok(Reply { time, .. }) = outcome else { continue };
@@ -210,7 +211,7 @@ fn changes_that_only_opened_an_account_expire_for_an_operator_and_not_by_age() {
         (vec![put("state"), put("state")], true, true),
     ] {
         let mut group = keeping();
-        group.heading.is_third = true;
+        group.header.is_third = true;
         writes.iter().for_each(|op| _ = group.run([op.clone()]));
         if then_pays {
             let vote = group.post(7, 10);
@@ -220,9 +221,9 @@ fn changes_that_only_opened_an_account_expire_for_an_operator_and_not_by_age() {
         group.expire(0, 500);
         let lost = if is_kept { 0 } else { writes.len() };
         assert_eq!(group.kept("shop").1, all[lost..], "{writes:?}");
-        assert_eq!(group.extent().kept_after == 0, is_kept);
+        assert_eq!(group.bounds().kept_after == 0, is_kept);
         if is_kept {
-            assert!(group.extent().is_due(Thresholds { all: all[0], plain: 0 }));
+            assert!(group.bounds().is_due(Thresholds { all: all[0], plain: 0 }));
             group.expire(all[0], 500);
             assert_eq!(group.kept("shop"), (all[0], all[1..].to_vec()));
         }
@@ -232,13 +233,13 @@ fn changes_that_only_opened_an_account_expire_for_an_operator_and_not_by_age() {
 #[test]
 fn an_opening_that_was_spared_expires_with_the_change_that_replaces_it() {
     let mut group = keeping();
-    group.heading.is_third = true;
+    group.header.is_third = true;
     (0..3_000).for_each(|it| _ = group.credit(format!("a{it}")));
     group.credit("shop");
     group.expire(0, 10_000);
-    assert_eq!(group.extent().kept_after, 0);
+    assert_eq!(group.bounds().kept_after, 0);
     let last = group.credit("shop");
-    assert!(group.extent().is_due(Thresholds { all: 0, plain: last }));
+    assert!(group.bounds().is_due(Thresholds { all: 0, plain: last }));
     group.expire(0, last);
     assert_eq!((group.kept("shop"), group.kept("a7").1.len()), ((last, vec![]), 1));
 }

@@ -6,7 +6,7 @@ use quillmark_proto::{Change, ChangedLeg};
 
 fn current() -> Group {
     let mut group = keeping();
-    (group.heading.is_second, group.heading.is_third) = (true, true);
+    (group.header.is_second, group.header.is_third) = (true, true);
     group
 }
 

@@ -1,8 +1,8 @@
 //! The feed's bulk read, while its group is written.
 
 use super::*;
-use crate::{Place, Stretch};
-use quillmark_model::{Applied, GroupId, PackedChanges, section::STANDINGS};
+use crate::{Place, TimeRange};
+use quillmark_model::{Applied, GroupId, PackedChanges, section::FINALIZED_VALUES};
 use std::{cell::Cell, ops::Range};
 
 /// A store that goes from one state to another after so many reads.
@@ -69,15 +69,15 @@ fn a_bulk_read_finds_a_value_whenever_that_is_replaced_and_fills_no_cache() {
     group.post(1, 5);
     group.apply(1, vec![put(8)]);
     let in_a_standing = group.data.clone();
-    assert!(group.sections().contains(&STANDINGS));
+    assert!(group.sections().contains(&FINALIZED_VALUES));
     group.apply(1, vec![resolve(1, None)]);
     assert!(group.sections().contains(&PREIMAGES));
-    let stretch = Stretch { after: 0, through, hashes: 0..=u64::MAX, from: Place::default() };
+    let time_range = TimeRange { after: 0, through, hashes: 0..=u64::MAX, from: Place::default() };
     let (first, second, third) = (&at_its_key, &in_a_standing, &group.data);
     for states in [[first, second], [second, third], [first, third]] {
         for reads in 0.. {
             let data = Overtaken { states, reads_left: Cell::new(reads) };
-            let excerpt = stretch.read_stored(&data, 0, group.head().replica).unwrap();
+            let excerpt = time_range.read_stored(&data, 0, group.head().replica).unwrap();
             assert!(excerpt.changes.windows(99).any(|it| it == [7; 99]), "after {reads} reads");
             if data.reads_left.get() > 0 {
                 break;

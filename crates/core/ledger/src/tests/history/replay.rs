@@ -72,7 +72,7 @@ struct Run {
 }
 
 impl Run {
-    fn check_stretch(&mut self, after: u64, through: u64) {
+    fn check_time_range(&mut self, after: u64, through: u64) {
         let (found, quiet_through) = self.group.changes(after, through.max(after)).unwrap();
         for account in ACCOUNTS {
             let due = self.replay(account).into_iter().map(|it| it.0);
@@ -101,12 +101,12 @@ impl Run {
         }
         let asked = Statement { after: asked.after.max(cutoff), ..asked.clone() };
         assert_eq!(self.expected(account, &asked, reply.time), told(reply));
-        self.check_stretch(self.group.extent().kept_after, asked.through);
+        self.check_time_range(self.group.bounds().kept_after, asked.through);
     }
 
     /// A past balance is refused only if a later change of it is lost. A cut of balances says the same.
     fn check_balance(&mut self, account: &'static str, time: u64, lost: &[(Change, Keys)]) {
-        let is_third = self.group.heading.is_third;
+        let is_third = self.group.header.is_third;
         let is_lost = lost.iter().any(|(it, _)| {
             it.time > time && (!is_third || it.keys.iter().any(|it| it.key == "balance"))
         });
@@ -171,7 +171,7 @@ impl Run {
             ),
             Event::Prepare(account, ops) => {
                 let request_id = self.ids.to_be_bytes().to_vec().into();
-                let first_account = if self.group.heading.is_third { "payer" } else { "" }.into();
+                let first_account = if self.group.header.is_third { "payer" } else { "" }.into();
                 let change = Change {
                     request_id,
                     accounts: 2,
@@ -194,7 +194,7 @@ impl Run {
     /// An account's changes, each with all its keys afterwards.
     fn replay(&mut self, account: &str) -> Vec<(Change, Keys)> {
         self.writes.sort_by_key(|it| (it.0.time, it.0.request_id.clone()));
-        let (mut keys, is_third) = (Keys::new(), self.group.heading.is_third);
+        let (mut keys, is_third) = (Keys::new(), self.group.header.is_third);
         let run = |(change, ops): &(Change, Vec<Op>)| {
             let mut deltas = BTreeMap::new();
             for op in ops {
@@ -271,7 +271,7 @@ proptest! {
         is_third: bool,
     ) {
         let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
-        run.group.heading.is_third = is_third;
+        run.group.header.is_third = is_third;
         let mut asked = Vec::new();
         for (events, statements) in entries {
             run.apply(events);
@@ -279,7 +279,7 @@ proptest! {
                 asked.push((account, it.clone(), run.group.ask(account, it)));
             }
         }
-        run.group.heading.time = 1_000;
+        run.group.header.time = 1_000;
         run.apply(vec![Event::Resolve(0, 4); run.intents.len()]);
         prop_assert!(run.group.sections().iter().all(|&it| !(NUMBERS + 1..HISTORY).contains(&it)));
         for (account, statement, early) in asked.clone() {
@@ -288,13 +288,13 @@ proptest! {
                 prop_assert!([0, reply.time].contains(&statement.through));
                 prop_assert_eq!(run.expected(account, &statement, reply.time), told(reply));
             }
-            run.check_stretch(statement.after, statement.through);
+            run.check_time_range(statement.after, statement.through);
         }
         let mut most = (0, 0);
         for (all, plain, merges) in expiries {
             most = (most.0.max(all), most.1.max(plain).max(all));
             // As a node would, it goes by the head.
-            if run.group.extent().is_due(crate::Thresholds { all, plain }) {
+            if run.group.bounds().is_due(crate::Thresholds { all, plain }) {
                 run.group.expire(all, plain);
             }
             if merges {

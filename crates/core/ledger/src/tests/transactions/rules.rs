@@ -1,7 +1,7 @@
 use super::{attempt, last_result, work};
 use crate::{
-    Answer, Counted, Heading, Load, Payee, PayerGroups, Prepare, PrepareId, Role, StandingPrepare,
-    Step, Work,
+    Answer, Counted, EntryHeader, Load, Payee, PayerGroups, Prepare, PrepareId, Role,
+    StandingPrepare, Step, Work,
     tests::{Group, request},
 };
 use quillmark_model::IncarnationId;
@@ -42,8 +42,9 @@ struct Shop(Group, u64);
 
 impl Shop {
     fn without_rules() -> Shop {
-        let heading = Heading { time: 100, is_second: true, is_third: true, ..Heading::default() };
-        Shop(Group { heading, ..Group::default() }, 0)
+        let header =
+            EntryHeader { time: 100, is_second: true, is_third: true, ..EntryHeader::default() };
+        Shop(Group { header, ..Group::default() }, 0)
     }
 
     /// It has 100 euros, and a floor of 0.
@@ -81,7 +82,7 @@ impl Shop {
     }
 
     fn commit(&mut self, (number, vote): (u64, u64)) {
-        let time = vote.max(self.0.heading.time);
+        let time = vote.max(self.0.header.time);
         self.0.step(Step::Resolve(attempt(number), Some(Counted { time, vote })));
     }
 
@@ -103,14 +104,14 @@ impl Shop {
     }
 
     fn balance_and_held(&mut self) -> (i64, i64) {
-        let asked = Kind::GetAccount(GetAccount { time: self.0.heading.time });
+        let asked = Kind::GetAccount(GetAccount { time: self.0.header.time });
         let AccountSummary { balance, held, .. } =
             *last_result(self.read(asked.into())).account.unwrap();
         (balance, held)
     }
 
     fn outlive_holds(&mut self) {
-        self.0.heading.time += 2 * LIFETIME;
+        self.0.header.time += 2 * LIFETIME;
     }
 }
 
@@ -198,9 +199,9 @@ fn a_hold_expires_at_its_very_time_with_no_write() {
     {
         let found = [capture("h", 1, true).to_vec(), vec![add(-100)]].map(|ops| {
             let mut shop = Shop::new();
-            shop.0.heading.time = 500;
+            shop.0.header.time = 500;
             shop.run([hold("h", 70)]).unwrap();
-            shop.0.heading.time = 500 + LIFETIME - early;
+            shop.0.header.time = 500 + LIFETIME - early;
             assert_eq!(shop.balance_and_held(), (100, 70 * early as i64));
             shop.run(ops)
         });
@@ -299,7 +300,7 @@ fn restored_rules_and_holds_bind_as_before() {
 #[test]
 fn a_key_that_an_earlier_release_stored_under_the_name_of_the_rules_is_no_rule() {
     let mut shop = Shop::without_rules();
-    shop.0.heading.is_third = false;
+    shop.0.header.is_third = false;
     shop.0.run([Op::put("quillmark/rules", "EUR frozen 0")]);
     assert_eq!(reason(&shop.0.run([add(-1)])), Ok(()));
 }
@@ -320,9 +321,9 @@ fn nothing_that_an_earlier_release_stored_under_the_names_of_holds_stops_a_group
     for (place, first) in old_writes.iter().enumerate() {
         for second in &old_writes[place..] {
             let mut shop = Shop::without_rules();
-            shop.0.heading.is_third = false;
+            shop.0.header.is_third = false;
             shop.0.run([first.clone(), second.clone()]);
-            shop.0.heading.is_third = true;
+            shop.0.header.is_third = true;
             shop.run([Op::open_account("EUR", Some(0)), add(100)]).unwrap();
             for ops in [
                 &[hold("h", 30)][..],
@@ -332,7 +333,7 @@ fn nothing_that_an_earlier_release_stored_under_the_names_of_holds_stops_a_group
             ] {
                 _ = shop.run(ops);
             }
-            shop.0.heading.time += 2 * LIFETIME;
+            shop.0.header.time += 2 * LIFETIME;
             _ = shop.run([hold("j", 1)]);
             shop.run([add(1)]).unwrap();
             assert!(!quillmark_model::Data::is_unreadable(&shop.0.data, 0), "{first:?} {second:?}");

@@ -1,8 +1,8 @@
 use super::{attempt, last_result, prepare};
 use crate::{
-    Answer, Batch, Collection, Command, Counted, Credit, Deposit, Head, Heading, Ledger, OwedLeg,
-    Payee, PayerGroups, Payment, Prepare, PrepareId, Reconcile, Role, STANDING_TERM_NANOS,
-    StandingPrepare, Step, Terms, Traced, Work, preview, tests::Group,
+    Answer, Batch, Collection, Command, Counted, Credit, Deposit, EntryHeader, Head, Ledger,
+    LookupResult, OwedLeg, Payee, PayerGroups, Payment, Prepare, PrepareId, Reconcile, Role,
+    STANDING_TERM_NANOS, StandingPrepare, Step, Terms, Work, preview, tests::Group,
 };
 use quillmark_model::{CopyId, IncarnationId, Membership, ReplicaId};
 use quillmark_proto::{Leg, Op, Reply, Request, Transact};
@@ -27,7 +27,7 @@ fn terms_in(reply: &Reply) -> Terms {
 fn shop() -> Group {
     let mut group = Group::default();
     group.run([Op::put("balance", "10")]);
-    group.heading.time = 100;
+    group.header.time = 100;
     assert_eq!(terms_in(&group.step(open())).through, 99);
     group
 }
@@ -133,10 +133,10 @@ fn read(group: &mut Group, request: &Request) -> Reply {
 fn a_read_tells_no_time_that_has_only_been_counted() {
     for (time, told) in [(22, 0), (1 << 60, 1 << 60)] {
         let mut group = Group::default();
-        group.heading.time = time;
+        group.header.time = time;
         group.step(Step::Forget(Vec::new()));
         let get = Leg::new("shop", [Op::get("balance")]);
-        let look = Step::Look {
+        let look = Step::Read {
             legs: Transact { legs: vec![get.clone()], ..<_>::default() },
             reader: None,
         };
@@ -159,16 +159,16 @@ fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_wa
  {
     let mut group = shop();
     let credit = owed(150, [Op::add("balance", 5, None)]);
-    let look = Step::Reconcile(Reconcile::Look(credit.trace(200))).to_request("shop".into());
+    let look = Step::Reconcile(Reconcile::Look(credit.lookup(200))).to_request("shop".into());
     assert_eq!(Answer::of(&read(&mut group, &look)), Some(Answer::Vote(99)));
     group.step(deposit((99, 300), &[], true));
     let missing = read(&mut group, &look);
-    assert_eq!(Answer::of(&missing), Some(Answer::Traced(Traced::Missing)));
+    assert_eq!(Answer::of(&missing), Some(Answer::LookupResult(LookupResult::Missing)));
 
     let complete =
         |looked_at| Step::Reconcile(Reconcile::Complete { leg: credit.clone().into(), looked_at });
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-    group.store(&revival.to_entry(1, Heading { time: 900, is_second: true, ..group.heading }));
+    group.store(&revival.to_entry(1, EntryHeader { time: 900, is_second: true, ..group.header }));
     assert_eq!(Answer::of(&group.step(complete(missing.time))), Some(Answer::Absent));
     let looked_at = read(&mut group, &look).time;
     for _ in 0..2 {
@@ -182,7 +182,7 @@ fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_wa
 fn a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_since() {
     for (is_unconfirmed, balance) in [(true, "11"), (false, "12")] {
         let mut group = shop();
-        group.heading.time = 200;
+        group.header.time = 200;
         group.step(prepare(150, [Op::add("balance", 1, None)]));
         group.step(Step::Resolve(attempt(150), Some(Counted { time: 200, vote: 200 })));
         let Step::Deposit(mut last) = deposit((99, 300), &[150], true) else { unreachable!() };
@@ -237,7 +237,7 @@ fn a_late_leg_waits_for_a_lock_and_then_ignores_its_floor_but_not_the_range_of_n
         let leg = owed(time, [Op::add("balance", delta, Some(0))]).into();
         Step::Reconcile(Reconcile::Complete { leg, looked_at: 0 })
     };
-    group.heading.time = 100;
+    group.header.time = 100;
     group.step(prepare(1, [Op::put("balance", "text")]));
     assert!(group.step(complete(50, -5)).is_held());
     group.step(Step::Resolve(attempt(1), None));
@@ -257,9 +257,9 @@ fn a_seal_stops_renewals_and_a_revival_allows_for_those_that_it_has_lost() {
 
     let mut group = shop();
     let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-    let mut heading = group.heading;
-    (heading.time, heading.is_second) = (900, true);
-    group.store(&revival.to_entry(1, Heading { ..heading }));
+    let mut header = group.header;
+    (header.time, header.is_second) = (900, true);
+    group.store(&revival.to_entry(1, EntryHeader { ..header }));
     let terms = terms_in(&group.step(deposit((99, 200), &[], false)));
     assert!(terms.is_sealed && terms.is_inherited && terms.expiry == 900 + STANDING_TERM_NANOS);
 }
@@ -297,7 +297,7 @@ fn a_preview_names_the_payments_that_its_entries_would_commit_with_all_their_leg
     let steps = [payment(1, 500), payment(1, 500), payment(2, 0)];
     let requests = steps.iter().map(|it| it.to_request("-".into())).collect();
     let group = Group::default();
-    let entry = Command::Writes(Batch::new(0, requests)).to_entry(1, group.heading);
+    let entry = Command::Writes(Batch::new(0, requests)).to_entry(1, group.header);
     let listed = preview((0, &group.head(), &|_, _, _| {}), &[entry], |_| {});
     let [only] = &listed[..] else { panic!("{listed:?}") };
     assert_eq!(only.request_id[..], attempt(1).id);
@@ -311,7 +311,7 @@ fn it_names_the_transactions_of_a_home_that_was_asked_last_too() {
     let role = Role::Home { others: vec!["far".into()] };
     let step = Step::Conclude(Prepare { work: work.clone(), role }, Vec::new(), vec![1]);
     let batch = Batch::new(0, vec![step.to_request("-".into())]);
-    let entry = Command::Writes(batch).to_entry(1, group.heading);
+    let entry = Command::Writes(batch).to_entry(1, group.header);
     let listed = preview((0, &group.head(), &|_, _, _| {}), &[entry], |_| {});
     assert_eq!(
         Vec::from_iter(listed.iter().map(|it| it.transact.as_ref())),
@@ -321,7 +321,7 @@ fn it_names_the_transactions_of_a_home_that_was_asked_last_too() {
 
 #[test]
 fn a_collection_finds_each_credit_in_pages_in_the_backlog_and_in_its_own_entry_while_they_settle() {
-    for settles_at in [1, 2, usize::MAX] {
+    for finalizes_at in [1, 2, usize::MAX] {
         let (mut group, mut times) = (Group::default(), Vec::new());
         for number in 1..=2_000 {
             group.steps((number == 1_000).then(|| prepare(9_999, [Op::add("other", 1, None)])));
@@ -339,7 +339,7 @@ fn a_collection_finds_each_credit_in_pages_in_the_backlog_and_in_its_own_entry_w
                 found.insert(time);
             }
             let Some(next) = next else { break };
-            group.steps((step == settles_at).then(|| Step::Resolve(attempt(9_999), None)));
+            group.steps((step == finalizes_at).then(|| Step::Resolve(attempt(9_999), None)));
             reply = group.step(Step::Collect(next));
         }
         assert_eq!(Vec::from_iter(found), times[10..]);

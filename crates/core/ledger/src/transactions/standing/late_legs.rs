@@ -1,13 +1,14 @@
 //! Makes a leg after the time of its transaction, which only `cluster recover` can call for.
 //!
-//! What has settled is final, so such a *late leg* gets a time of its own. Its transaction is decided and its other
-//! legs are made, so its money moves whatever has happened since. Its other writes are made if its conditions still hold.
+//! Finalized history never changes, so such a *late leg* gets a time of its own. Its transaction is
+//! decided and its other legs are made, so its money moves whatever has happened since. Its other
+//! writes are made if its conditions still hold.
 
 use super::{DEADLINE, Reconcile};
 use crate::{
-    Trace, numbers,
+    OutcomeLookup, numbers,
     transactions::{
-        Answer, Attempt, Books, Commit, Encoded, Step, Tally, Work,
+        Answer, Attempt, Commit, Encoded, Step, Tally, TransactionStore, Work,
         locks::Claim,
         prepare::objection,
         records::{Record, Slot},
@@ -100,14 +101,18 @@ impl OwedLeg {
     }
 
     /// The request may have been sent again, and have committed in entries that are lost. None of those is later than the `revival`.
-    pub fn trace(&self, revival: u64) -> Trace {
-        Trace::new(&self.work(Leg::default()), self.leg.account.clone(), self.time..=revival)
+    pub fn lookup(&self, revival: u64) -> OutcomeLookup {
+        OutcomeLookup::new(
+            &self.work(Leg::default()),
+            self.leg.account.clone(),
+            self.time..=revival,
+        )
     }
 
-    /// A deposed leader may also have run a request after its successor did.
-    pub fn earlier_trace(&self) -> Trace {
+    /// A deposed leader may also have run a request after its recovery coordinator did.
+    pub fn earlier_trace(&self) -> OutcomeLookup {
         let times = self.time.saturating_sub(RESENT_WITHIN_NANOS)..=self.time;
-        Trace::new(&self.work(Leg::default()), self.leg.account.clone(), times)
+        OutcomeLookup::new(&self.work(Leg::default()), self.leg.account.clone(), times)
     }
 
     fn work(&self, leg: Leg) -> Work {
@@ -131,27 +136,28 @@ pub(super) fn complete(
     owed: &OwedLeg,
     looked_at: u64,
     tally: &Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Reply {
-    let (account, time) = (&owed.leg.account, books.time());
-    let answer = |it: Answer| it.at(time.max(tally.bar));
-    let (slot, made_at) = Slot::read::<u64>(key_of(owed.time, &owed.id, account), true, books);
+    let (account, time) = (&owed.leg.account, store.time());
+    let answer = |it: Answer| it.at(time.max(tally.abort_watermark));
+    let (slot, made_at) = Slot::read::<u64>(key_of(owed.time, &owed.id, account), true, store);
     if made_at.is_some() {
         return answer(Answer::Ended);
     }
-    // A revival of this group raises its bar, and may have brought back a prepare or an intent that will make the leg.
-    if tally.bar > looked_at {
+    // A revival of this group raises its abort watermark, and may have brought back a prepare or an
+    // intent that will make the leg.
+    if tally.abort_watermark > looked_at {
         return answer(Answer::Absent);
     }
-    let work = match what_can_be_made(owed, tally, books) {
+    let work = match what_can_be_made(owed, tally, store) {
         Ok(work) => work,
         Err(held) => return held.into(),
     };
-    slot.set(Some(&time), books);
+    slot.set(Some(&time), store);
     if let Some(work) = work {
-        books.commit(Commit { first_account: &owed.first_account, ..work.at(time) });
+        store.commit(Commit { first_account: &owed.first_account, ..work.at(time) });
         // An audit that does not see the other legs could take this change for one that must be reversed.
-        Slot::read::<u64>(key_of(time, &owed.id, account), true, books).0.set(Some(&time), books);
+        Slot::read::<u64>(key_of(time, &owed.id, account), true, store).0.set(Some(&time), store);
     }
     answer(Answer::Ended)
 }
@@ -160,7 +166,7 @@ pub(super) fn complete(
 fn what_can_be_made(
     owed: &OwedLeg,
     tally: &Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Option<Work>, Refusal> {
     let adds = Vec::from_iter(owed.leg.ops.iter().filter_map(|op| match &op.kind {
         Some(Kind::Add(add)) => Some(Op::add(add.key.clone(), add.delta, None)),
@@ -168,15 +174,15 @@ fn what_can_be_made(
     }));
     if owed.leg.ops.iter().filter(|it| it.writes()).count() > adds.len() {
         let whole = owed.work(Leg::clone(&owed.leg));
-        let claims = Claim::all(&whole, false, tally, books);
-        match objection(&whole, &claims, books).and_then(|it| it.outcome) {
+        let claims = Claim::all(&whole, false, tally, store);
+        match objection(&whole, &claims, store).and_then(|it| it.outcome) {
             None => return Ok(Some(whole)),
             Some(Outcome::Refusal(_)) => return Err(Refusal::held(false)),
             Some(_) => {}
         }
     }
     let work = owed.work(Leg { ops: adds, ..Leg::clone(&owed.leg) });
-    let claims = Claim::all(&work, false, tally, books);
+    let claims = Claim::all(&work, false, tally, store);
     if claims.iter().any(|it| it.obstacle().is_some()) {
         return Err(Refusal::held(false));
     }
@@ -187,7 +193,7 @@ fn what_can_be_made(
             Some(Kind::Add(add)) if add.key == claim.key => Some(add.delta),
             _ => None,
         });
-        let number = number_in(&leg.account, claim.key, books);
+        let number = number_in(&leg.account, claim.key, store);
         let sum = number.and_then(|it| { deltas }.try_fold(it, i64::checked_add));
         if sum.zip(claim.lock.as_ref()).is_some_and(|(sum, lock)| !lock.stays_in_range(sum)) {
             return Err(Refusal::held(false));
@@ -198,8 +204,8 @@ fn what_can_be_made(
     Ok(fits.then_some(work))
 }
 
-fn number_in(account: &Bytes, key: &[u8], books: &mut impl Books) -> Option<i64> {
+fn number_in(account: &Bytes, key: &[u8], store: &mut impl TransactionStore) -> Option<i64> {
     let get = Leg::new(account.clone(), [Op::get(Bytes::copy_from_slice(key))]);
-    let Outcome::Done(done) = books.try_leg(&get) else { return None };
+    let Outcome::Done(done) = store.try_leg(&get) else { return None };
     numbers::parse(done.results[0].value.as_deref())
 }

@@ -5,7 +5,7 @@ use crate::{
     Oversized,
     history::OutboxLeg,
     transactions::{
-        Answer, Attempt, Books, Commit, Prepare, Role, Tally, Work, decide,
+        Answer, Attempt, Commit, Prepare, Role, Tally, TransactionStore, Work, decide,
         locks::Claim,
         prepare::{objection, refuse_if_full, remember_failure},
         records::Record,
@@ -102,21 +102,22 @@ impl Conclusion {
         [&[time], &self.votes[..]].concat()
     }
 
-    /// Whether the attempt may still commit at `time`. After an inquiry, its intents may have been aborted.
+    /// Whether the attempt may still commit at `time`. After a status query, its intents may have
+    /// been aborted.
     fn allows(&self, attempt: Attempt, time: u64, tally: &Tally) -> bool {
-        attempt.born > tally.bar && self.votes.iter().all(|&vote| vote <= time)
+        attempt.born > tally.abort_watermark && self.votes.iter().all(|&vote| vote <= time)
     }
 
     /// Keeps the decision until the other groups have followed it. It needs no legs if the outbox has them all.
-    fn record(&self, payment: &Payment, tally: &mut Tally, books: &mut impl Books) {
+    fn record(&self, payment: &Payment, tally: &mut Tally, store: &mut impl TransactionStore) {
         let (work, others) = (&payment.work, self.others.clone());
         let work = match payment.has_only_credits() {
             true => Work { transact: Transact::default().into(), ..*work },
             false => work.clone(),
         };
-        let (slot, _) = Record::find(work.attempt, tally, books);
+        let (slot, _) = Record::find(work.attempt, tally, store);
         let prepare = Prepare { work, role: Role::Home { others } };
-        tally.insert(slot, &Record::new(self.votes_at(books.time()), 0, prepare), books);
+        tally.insert(slot, &Record::new(self.votes_at(store.time()), 0, prepare), store);
     }
 }
 
@@ -124,13 +125,13 @@ impl Conclusion {
 pub(in crate::transactions) fn pay(
     payment: &Payment,
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Result<Reply, Oversized> {
-    let (work, time, conclusion) = (&payment.work, books.time(), payment.conclusion.as_deref());
+    let (work, time, conclusion) = (&payment.work, store.time(), payment.conclusion.as_deref());
     if let Some(conclusion) = conclusion {
-        decide::forget(&conclusion.forgotten, tally, books);
+        decide::forget(&conclusion.forgotten, tally, store);
     }
-    if let Some(reply) = books.recall(work) {
+    if let Some(reply) = store.recall(work) {
         return Ok(reply);
     }
     let Some(outbox) = payment.outbox().filter(|_| time <= payment.expiry) else {
@@ -142,14 +143,14 @@ pub(in crate::transactions) fn pay(
     if let Some(refusal) = conclusion.and_then(|_| refuse_if_full(tally)) {
         return Ok(refusal);
     }
-    let claims = if tally.has_intents() { Claim::all(work, true, tally, books) } else { vec![] };
-    if let Some(objection) = objection(work, &claims, books) {
-        return remember_failure(work, objection, books);
+    let claims = if tally.has_intents() { Claim::all(work, true, tally, store) } else { vec![] };
+    if let Some(objection) = objection(work, &claims, store) {
+        return remember_failure(work, objection, store);
     }
-    books.allow_moves(work)?;
+    store.allow_moves(work)?;
     let reply = Reply::done(OpResult::default(), time);
-    books.commit(Commit { outbox: &outbox, owed: payment.owed_legs(), ..work.at(time) });
-    books.remember(work, &reply);
-    conclusion.inspect(|it| it.record(payment, tally, books));
-    Ok(Reply { version: books.version(), ..reply })
+    store.commit(Commit { outbox: &outbox, owed: payment.owed_legs(), ..work.at(time) });
+    store.remember(work, &reply);
+    conclusion.inspect(|it| it.record(payment, tally, store));
+    Ok(Reply { version: store.version(), ..reply })
 }

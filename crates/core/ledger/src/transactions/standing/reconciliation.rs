@@ -10,9 +10,9 @@
 
 use super::{List, OwedLeg, PrepareId, Terms, key_of, late_legs};
 use crate::{
-    Collection, Trace,
+    Collection, OutcomeLookup,
     transactions::{
-        Answer, Attempt, Books, Records, Tally,
+        Answer, Attempt, Records, Tally, TransactionStore,
         queries::{PAGE_BYTES, key_beyond},
         records::{Record, Slot, attempt_key, decode},
     },
@@ -29,7 +29,7 @@ pub enum Reconcile {
     /// The first step of a [`Collection`] of the others, whose answers hold encoded [`OwedLeg`]s.
     Collect,
     /// Looks for a leg. The answer is a vote while one may yet be made in the usual way.
-    Look(Trace),
+    Look(OutcomeLookup),
     /// Makes a leg that was missing, by looks of which the first was answered at `looked_at`.
     /// The answer is [`Answer::Absent`] if it must be looked for again.
     Complete { leg: Box<OwedLeg>, looked_at: u64 },
@@ -48,44 +48,44 @@ impl PrepareId {
 pub(in crate::transactions) fn run(
     step: Reconcile,
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) -> Reply {
     let id = PrepareId::RECONCILIATION;
-    let mut list = List::read(tally, books);
-    let (slot, earlier) = Slot::read::<u64>(key_of(id), list.reconciliation.is_some(), books);
+    let mut list = List::read(tally, store);
+    let (slot, earlier) = Slot::read::<u64>(key_of(id), list.reconciliation.is_some(), store);
     let answer = match step {
         Reconcile::Begin { after } => {
-            slot.set(Some(&earlier.map_or(after, |it| it.min(after))), books);
-            let through = books.time() - 1;
+            slot.set(Some(&earlier.map_or(after, |it| it.min(after))), store);
+            let through = store.time() - 1;
             let (expiry, is_sealed, is_inherited, credited) = Default::default();
             list.reconciliation =
                 Some(Terms { id, through, expiry, is_sealed, is_inherited, credited });
-            list.write(tally, books);
+            list.write(tally, store);
             Answer::Ended
         }
         Reconcile::Collect => match earlier {
-            Some(after) => books.collect(&Collection::new(id, after, 0)),
+            Some(after) => store.collect(&Collection::new(id, after, 0)),
             None => Answer::Absent,
         },
         Reconcile::ListDecided(from) => match earlier {
-            Some(_) => list_decided(from, tally, books),
+            Some(_) => list_decided(from, tally, store),
             None => Answer::Absent,
         },
         Reconcile::Complete { leg, looked_at } => {
-            return late_legs::complete(&leg, looked_at, tally, books);
+            return late_legs::complete(&leg, looked_at, tally, store);
         }
         Reconcile::End { through } => {
             // Another revival may have added to it.
             if list.reconciliation.take_if(|it| it.through == through).is_some() {
-                slot.set(None::<&u64>, books);
-                list.write(tally, books);
+                slot.set(None::<&u64>, store);
+                list.write(tally, store);
                 tally.has_released = true;
             }
             Answer::Ended
         }
         Reconcile::Look(_) => Answer::Absent,
     };
-    answer.at(books.time().max(tally.bar))
+    answer.at(store.time().max(tally.abort_watermark))
 }
 
 fn list_decided(from: Attempt, tally: &Tally, copy: &impl Records) -> Answer {
@@ -111,7 +111,7 @@ pub(in crate::transactions) fn needs(
     copy: &impl Records,
 ) -> bool {
     // The revival has raised the bar, so the usual decision costs no read.
-    decision.own_vote() <= tally.bar && {
+    decision.own_vote() <= tally.abort_watermark && {
         let (after, through) = span(tally, copy);
         (after + 1..=through).contains(&decision.own_vote())
     }
@@ -125,11 +125,15 @@ pub(in crate::transactions) fn span(tally: &Tally, copy: &impl Records) -> (u64,
 }
 
 /// Other reconciliations are not waited for, or two revived groups could wait for each other.
-pub(in crate::transactions) fn look(trace: Trace, tally: &Tally, copy: &impl Records) -> Reply {
+pub(in crate::transactions) fn look(
+    lookup: OutcomeLookup,
+    tally: &Tally,
+    copy: &impl Records,
+) -> Reply {
     let open = List::read(tally, copy).all.into_iter().map(|it| it.through);
-    let answer = match open.chain(tally.oldest_intent()).find(|&it| it <= trace.through) {
+    let answer = match open.chain(tally.oldest_intent()).find(|&it| it <= lookup.through) {
         Some(time) => Answer::Vote(time),
-        None => Answer::Traced(copy.trace(trace)),
+        None => Answer::LookupResult(copy.lookup(lookup)),
     };
-    answer.at(copy.time().max(tally.bar))
+    answer.at(copy.time().max(tally.abort_watermark))
 }

@@ -2,13 +2,14 @@
 //!
 //! The other attempt has committed in entries that its payer's group has lost. If its credit comes first, the deposit
 //! finds that in history. But a holder or a coordinator may be cut off, and bring it much later. So the deposit leaves
-//! a record for good. It also raises the group's bar, so that only what was under way by then need look for one.
+//! a record for good. It also raises the group's abort watermark, so that only what was under way
+//! by then need look for one.
 
 use super::{
     Credit,
     late_legs::{RESENT_WITHIN_NANOS, key_of},
 };
-use crate::transactions::{Books, Records, Tally, records::Slot};
+use crate::transactions::{Records, Tally, TransactionStore, records::Slot};
 use quillmark_proto::limits::ID_BYTES;
 
 /// The credit's time, and that of its deposit.
@@ -19,12 +20,12 @@ pub(super) fn note(
     account: &[u8],
     credits: &[Credit<'_>],
     tally: &mut Tally,
-    books: &mut impl Books,
+    store: &mut impl TransactionStore,
 ) {
     for credit in credits.iter().filter(|it| it.is_unconfirmed) {
-        let (slot, _) = Slot::read::<Times>(key_of(0, credit.id, account), true, books);
-        slot.set(Some(&(credit.time, books.time())), books);
-        tally.bar = tally.bar.max(books.time());
+        let (slot, _) = Slot::read::<Times>(key_of(0, credit.id, account), true, store);
+        slot.set(Some(&(credit.time, store.time())), store);
+        tally.abort_watermark = tally.abort_watermark.max(store.time());
     }
 }
 
@@ -34,7 +35,7 @@ pub(in crate::transactions) fn has_replaced(
     tally: &Tally,
     copy: &impl Records,
 ) -> bool {
-    time <= tally.bar
+    time <= tally.abort_watermark
         && Slot::read::<Times>(key_of(0, id, account), true, copy).1.is_some_and(
             |(paid, deposited)| time <= deposited && time.abs_diff(paid) <= RESENT_WITHIN_NANOS,
         )

@@ -1,7 +1,7 @@
 //! Compares the state hashes of a member's drafts with those that the other members report.
 
 use crate::{Drafted, Visit};
-use quillmark_ledger::{Lease, Reusable, Shelf};
+use quillmark_ledger::{FreeList, Pooled, Reusable};
 use quillmark_model::{Moment, Position, ReplicaId, ReportedHash, StateHash};
 use std::{
     hash::{Hash, Hasher},
@@ -31,7 +31,7 @@ pub(crate) struct Slot {
     /// The memory of its entry.
     pub(crate) bytes: usize,
     pub(crate) is_careful: bool,
-    pub(crate) drafted: Option<Lease<Drafted>>,
+    pub(crate) drafted: Option<Pooled<Drafted>>,
 }
 
 /// Who has given a reported hash.
@@ -63,9 +63,9 @@ impl Reusable for CrossCheck {
     const MAX_SPARES: usize = 1024;
     const MAX_BYTES: usize = 1 << 10;
 
-    fn shelf() -> &'static LocalKey<Shelf<Self>> {
-        thread_local!(static SHELF: Shelf<CrossCheck> = const { Shelf::empty() });
-        &SHELF
+    fn free_list() -> &'static LocalKey<FreeList<Self>> {
+        thread_local!(static FREE_LIST: FreeList<CrossCheck> = const { FreeList::empty() });
+        &FREE_LIST
     }
 
     fn clear(&mut self) -> usize {
@@ -198,7 +198,7 @@ impl CrossCheck {
     }
 
     #[inline]
-    pub(crate) fn fill(&mut self, drafted: Lease<Drafted>) {
+    pub(crate) fn fill(&mut self, drafted: Pooled<Drafted>) {
         if let Some(slot) = self.slots.iter_mut().find(|it| it.position.index == drafted.index) {
             slot.drafted = Some(drafted);
         }

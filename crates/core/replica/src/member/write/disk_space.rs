@@ -166,8 +166,9 @@ fn take_beneath_headroom<T>(
     }
 }
 
-/// Counts an entry that settles a backlog, if there is room for it. Merges then free as much, so it may use more than a write.
-pub(crate) fn take_for_settling<T>(
+/// Counts an entry that finalizes a backlog, if there is room for it. Merges then free as much, so
+/// it may use more than a write.
+pub(crate) fn take_for_finalizing<T>(
     moved: u32,
     consensus: &Consensus,
     retention: &mut Retention,

@@ -11,14 +11,15 @@
 //! takes the plan up again.
 //!
 //! A backlog needs no plan. Every entry's draft tells from the head whether one is left, and whoever leads then prunes.
-//! If settling it moves large values, or a disk is full, that takes an entry whose growth says so, and which waits for room like any other.
+//! If finalizing it moves large values, or a disk is full, that takes an entry whose growth says
+//! so, and which waits for room like any other.
 
 use super::{disk_space, rate_limit::RateLimit};
 use crate::{
     Turn,
     member::{Member, earliest},
 };
-use quillmark_ledger::{Batch, Command, Errand, Findings, RoomToSettle};
+use quillmark_ledger::{Batch, Command, Findings, HistoryRpc, RoomToFinalize};
 use quillmark_model::{METADATA_GROUP, Moment, Urgency};
 use quillmark_proto::limits::DEADLINE_AHEAD_MICROS;
 use quillmark_time::HOLD_DOWN;
@@ -34,7 +35,7 @@ const GRACE: Duration = Duration::from_micros(GRACE_MICROS);
 const PRUNE_WINDOW: Duration =
     Duration::from_micros(DEADLINE_AHEAD_MICROS + 5_000_000 + GRACE_MICROS);
 /// About what a prune may move of small changes.
-const USUAL_SETTLED_BYTES: u32 = 1 << 20;
+const USUAL_FINALIZED_BYTES: u32 = 1 << 20;
 const ROOM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It is never ahead of the one that deadlines are judged by.
@@ -73,8 +74,8 @@ impl<T> Member<T> {
 
     /// Takes in what an entry that is now stored means for the next prune.
     pub(crate) fn plan_prune(&mut self, findings: &Findings, turn: &Turn<'_, T>) {
-        self.kept.owed_settling = findings.owed_settling;
-        self.work.until_settled = self.work.until_settled.saturating_sub(1);
+        self.kept.owed_finalizing = findings.owed_finalizing;
+        self.work.until_finalized = self.work.until_finalized.saturating_sub(1);
         self.work.backdate = findings.backdate.and_then(NonZero::new).or(self.work.backdate);
         if findings.is_prune && mem::take(&mut self.kept.is_prune_planned) {
             self.kept.prune_at.take_if(|at| *at <= turn.now && findings.prune_after.is_none());
@@ -107,7 +108,7 @@ impl<T> Member<T> {
 
     pub(crate) fn may_prune(&self) -> bool {
         self.work.backdate.is_some()
-            || self.kept.owed_settling.is_some()
+            || self.kept.owed_finalizing.is_some()
             || self.kept.prune_at.is_some()
     }
 
@@ -116,35 +117,37 @@ impl<T> Member<T> {
         if let Some(time) = self.work.backdate.take() {
             self.consensus.propose(&Command::Prune(time.get()));
         }
-        let owed = self.kept.owed_settling.map(RoomToSettle::bytes).map(|bytes| {
+        let owed = self.kept.owed_finalizing.map(RoomToFinalize::bytes).map(|bytes| {
             disk_space::full_voter(&self.consensus, turn)
-                .map_or(bytes, |_| bytes.max(USUAL_SETTLED_BYTES))
+                .map_or(bytes, |_| bytes.max(USUAL_FINALIZED_BYTES))
         });
         let is_idle = || self.consensus.agreed() == self.consensus.last_index();
-        let must_settle = owed == Some(0) && is_idle();
-        if self.kept.prune_at.take_if(|at| *at <= turn.now).is_some() || must_settle {
+        let must_finalize = owed == Some(0) && is_idle();
+        if self.kept.prune_at.take_if(|at| *at <= turn.now).is_some() || must_finalize {
             self.consensus.propose(&prune_for(turn));
         }
         let prune_at = self.kept.prune_at.filter(|&at| at <= self.kept.prune_window_end);
         match owed {
-            Some(bytes @ 1..) => earliest([prune_at, self.settle_with_room(bytes, turn)]),
+            Some(bytes @ 1..) => earliest([prune_at, self.finalize_with_room(bytes, turn)]),
             _ => prune_at,
         }
     }
 
-    /// Proposes one entry at a time that may settle so much. Returns when to look for room again, if there is none.
+    /// Proposes one entry at a time that may finalize so much. Returns when to look for room again,
+    /// if there is none.
     #[cold]
-    fn settle_with_room(&mut self, bytes: u32, turn: &Turn<'_, T>) -> Option<Moment> {
-        if self.work.until_settled > 0 && self.consensus.agreed() < self.consensus.last_index() {
+    fn finalize_with_room(&mut self, bytes: u32, turn: &Turn<'_, T>) -> Option<Moment> {
+        if self.work.until_finalized > 0 && self.consensus.agreed() < self.consensus.last_index() {
             return None;
         }
-        if !disk_space::take_for_settling(bytes, &self.consensus, &mut self.kept.retention, turn) {
+        if !disk_space::take_for_finalizing(bytes, &self.consensus, &mut self.kept.retention, turn)
+        {
             return Some(turn.now + ROOM_INTERVAL);
         }
         let mut batch = Batch::with_capacity(entry_time(&self.kept.rate_limit, turn), 1);
-        batch.push(Errand::Pass.into_request(), bytes);
+        batch.push(HistoryRpc::Pass.into_request(), bytes);
         let index = self.consensus.propose_at(&Command::Writes(batch), turn.upkeep_heading(1));
-        self.work.until_settled = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
+        self.work.until_finalized = (index - self.consensus.agreed()).try_into().unwrap_or(u8::MAX);
         None
     }
 }

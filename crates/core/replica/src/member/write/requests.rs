@@ -19,7 +19,7 @@ use crate::{
     },
 };
 use deferred::Deferred;
-use quillmark_ledger::{Batch, Command, Heading, Step};
+use quillmark_ledger::{Batch, Command, EntryHeader, Step};
 use quillmark_model::{METADATA_GROUP, Moment, NodeId, Position, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use smallvec::SmallVec;
@@ -245,11 +245,11 @@ impl<T> Requests<T> {
             let is_expiry = |it: &Waiting<T>| {
                 it.request.ends_work() && Step::of(&it.request).is_some_and(|it| it.is_expiry())
             };
-            let heading = match writes.iter().all(is_expiry) {
+            let header = match writes.iter().all(is_expiry) {
                 true => turn.upkeep_heading(writes.len()),
-                false => turn.heading(writes.len()),
+                false => turn.header(writes.len()),
             };
-            let times = (entry_time(pace, turn), heading);
+            let times = (entry_time(pace, turn), header);
             self.propose(&mut writes, consensus, times);
             followers.charge(weight, turn.now);
         }
@@ -310,7 +310,7 @@ impl<T> Requests<T> {
         &mut self,
         writes: &mut Vec<Waiting<T>>,
         consensus: &mut Consensus,
-        (unix_micros, heading): (u64, Heading),
+        (unix_micros, header): (u64, EntryHeader),
     ) {
         let mut batch = Batch::with_capacity(unix_micros, writes.len());
         let mut clients = Clients::with_capacity(writes.len());
@@ -322,7 +322,7 @@ impl<T> Requests<T> {
             clients.push(Client { ticket: Some(ticket), deadline: request.deadline_unix_micros });
             batch.push(request, allowance);
         }
-        let index = consensus.propose_at(&Command::Writes(batch), heading);
+        let index = consensus.propose_at(&Command::Writes(batch), header);
         self.proposals.push_back(Proposal {
             position: Position { index, term: consensus.term() },
             committed_at: None,

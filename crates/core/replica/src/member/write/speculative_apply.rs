@@ -15,7 +15,7 @@ use crate::{
     consensus::memory_of,
     member::Member,
 };
-use quillmark_ledger::{Command, Lease};
+use quillmark_ledger::{Command, Pooled};
 use quillmark_model::{Body, Entry, EntryKind, Moment, Position, Replicas, ReportedHash, Urgency};
 use quillmark_proto::{Refusal, refusal::Reason};
 use std::{mem, time::Duration};
@@ -92,7 +92,7 @@ impl<T> Member<T> {
         }
     }
 
-    pub(crate) fn take_draft(&mut self, drafted: Lease<Drafted>, turn: &Turn<'_, T>) {
+    pub(crate) fn take_draft(&mut self, drafted: Pooled<Drafted>, turn: &Turn<'_, T>) {
         let is_current = (drafted.replica, drafted.generation) == (self.id(), self.kept.generation);
         let Some(cross_check) = self.kept.cross_check.as_mut().filter(|_| is_current) else {
             return;

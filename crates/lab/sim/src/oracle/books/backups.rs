@@ -13,8 +13,8 @@ use crate::{
 };
 use bytes::Bytes;
 use quillmark_ledger::{
-    Audit, Batch, Command, CutReader, Errand, Expiry, Head, Heading, Load, Remains, Sums,
-    Thresholds,
+    Audit, Batch, Command, ContentChecksum, CutReader, EntryHeader, Expiry, Head, HistoryRpc, Load,
+    Remains, Thresholds,
 };
 use quillmark_model::{GroupId, Membership};
 use quillmark_proto::{
@@ -115,13 +115,14 @@ impl Backup {
             if rng.percent(20) {
                 run(
                     group,
-                    Errand::Expire(Expiry::through(Thresholds { all: time, plain: time }))
+                    HistoryRpc::Expire(Expiry::through(Thresholds { all: time, plain: time }))
                         .into_request(),
                 );
             }
         }
         groups.iter_mut().for_each(|group| _ = run(group, self.load("any".into(), &[], true)));
-        let restored = (0..).zip(&groups).flat_map(|(id, it)| cut(id, it, time, Sums::default()));
+        let restored =
+            (0..).zip(&groups).flat_map(|(id, it)| cut(id, it, time, ContentChecksum::default()));
         assert!(restored.eq(self.records().cloned()), "what is restored is not the backup");
         for account in accounts {
             let (id, keys) = (group_of(account, count), KEYS.map(Bytes::from).into());
@@ -169,7 +170,7 @@ impl Oracle {
         for (&id, group) in self.copies.references.range(..groups) {
             let head = Head::of(&group.applied).expect("it is never damaged");
             // Until it is adopted, a group's sums leave out just what it has inherited.
-            let mut surplus = Sums::default();
+            let mut surplus = ContentChecksum::default();
             let heritage = self.copies.heritage.iter().filter(|_| !head.is_whole());
             heritage.flat_map(|it| &it.contents).for_each(|(key, value)| surplus.add(key, value));
             let records = cut(id, group, head.time, surplus);
@@ -206,7 +207,7 @@ pub(crate) struct Audited {
 
 /// As an entry of its own, with hardly any time. It must be done.
 fn run(group: &mut Reference, request: Request) -> Reply {
-    let heading = Heading { time: 1, ..Heading::default() };
+    let heading = EntryHeader { time: 1, ..EntryHeader::default() };
     group.apply(&Command::Writes(Batch::new(1, vec![request])).to_entry(1, heading));
     let (request, reply) = group.replies.pop().expect("it has been answered");
     assert!(
@@ -216,7 +217,7 @@ fn run(group: &mut Reference, request: Request) -> Reply {
     reply
 }
 
-fn cut(id: GroupId, group: &Reference, time: u64, surplus: Sums) -> Vec<Record> {
+fn cut(id: GroupId, group: &Reference, time: u64, surplus: ContentChecksum) -> Vec<Record> {
     let mut head = Head::of(&group.applied).expect("it is never damaged");
     head.sums = head.sums.plus(surplus);
     let reader = CutReader::new(head, Cut { time, history_after: Some(0), ..Cut::default() });

@@ -323,9 +323,11 @@ fn describe(step: Option<&Step>, answer: Option<&Answer>, reply: &Reply) -> &'st
         (Some(Step::Prepare(..)), Some(Answer::Absent)) => "steps: prepares barred",
         (Some(Step::Conclude(..)), Some(Answer::Absent)) => "steps: conclusions barred",
         (Some(Step::Conclude(..)), Some(_)) => "steps: conclusions",
-        (Some(Step::Inquire(_)), Some(Answer::Vote(_))) => "steps: inquiries that found an intent",
-        (Some(Step::Inquire(_)), Some(Answer::Absent)) => "steps: inquiries that found nothing",
-        (Some(Step::Inquire(_)), _) => "steps: inquiries that found a decision",
+        (Some(Step::QueryStatus(_)), Some(Answer::Vote(_))) => {
+            "steps: inquiries that found an intent"
+        }
+        (Some(Step::QueryStatus(_)), Some(Answer::Absent)) => "steps: inquiries that found nothing",
+        (Some(Step::QueryStatus(_)), _) => "steps: inquiries that found a decision",
         (Some(Step::Decide(..)), Some(Answer::Committed(_))) => "steps: commits",
         (Some(Step::Decide(..)), Some(Answer::Ended)) => "steps: aborts",
         _ => "steps: others, and plain writes",

@@ -9,7 +9,7 @@ use crate::{
 };
 use quillmark_ledger::Step;
 use quillmark_proto::{Leg, Op};
-use quillmark_transactions::{Manager, Thrift};
+use quillmark_transactions::{LastAgentPolicy, TransactionCoordinator};
 
 /// `stage` must hold `request` up for a while. It then runs, unless its call is cancelled meanwhile.
 fn demand_that_cancelling_stops(request: Leg, stage: impl Fn() -> Simulation) {
@@ -61,8 +61,8 @@ fn a_payment_that_is_cancelled_before_its_home_is_asked_is_not_started() {
     demand_that_cancelling_stops(transfer(0, 1, 7, None), || {
         let mut simulation = market(0);
         let coordinator = simulation.nodes_of(0)[0];
-        simulation.process(coordinator).manager.manager =
-            Manager::new(1, Thrift { tasks: 0, sharers: 0 });
+        simulation.process(coordinator).coordinator.coordinator =
+            TransactionCoordinator::new(1, LastAgentPolicy { tasks: 0, sharers: 0 });
         simulation.withhold_steps(|_, step| matches!(step, Step::Prepare(..)));
         simulation
     });

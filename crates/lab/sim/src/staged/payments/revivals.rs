@@ -187,10 +187,11 @@ fn a_deposed_leader_that_is_told_of_no_decision_keeps_its_intent_for_the_revival
     let (leader, lost) = (nodes[0], &nodes[1..]);
     let payer =
         simulation.group_where(|it| it[0] != leader && !lost.iter().all(|node| it.contains(node)));
-    simulation.withhold_steps(|_, it| matches!(it, Step::Resolve(..) | Step::Inquire(_)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::Resolve(..) | Step::QueryStatus(_)));
     simulation.ask(transfer(payer, 0, 7, None));
     simulation.run_for(2 * SECOND);
-    // Its inquiry is on its way, while its successor ends the intent and the home forgets.
+    // Its status query is on its way, while a recovery coordinator ends the intent and the home
+    // forgets.
     simulation.network.filters.clear();
     simulation.withhold_steps(move |from, _| from == leader);
     let absences = [Absence::partition(&[leader], simulation.nodes()), Absence::Paused(leader)];
@@ -230,12 +231,12 @@ fn a_home_that_is_barred_while_it_awaits_its_revival_makes_the_leg_that_a_succes
     simulation.network.filters.clear();
     simulation.end_absence(&cut);
     // Any abort arrives once the group takes writes again, and before its traces have ended.
-    simulation.withhold_steps(|_, it| matches!(it, Step::Decide(..) | Step::Trace(_)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::Decide(..) | Step::OutcomeLookup(_)));
     simulation.run_for(2 * SECOND);
     simulation.recover_once();
     simulation.run_for(5 * SECOND);
     simulation.network.filters.clear();
-    simulation.withhold_steps(|_, it| matches!(it, Step::Trace(_)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::OutcomeLookup(_)));
     simulation.run_for(2 * SECOND);
     simulation.network.filters.clear();
     simulation.replace_and_repair();
@@ -279,7 +280,7 @@ fn a_leader_that_is_deposed_between_its_search_and_its_inquiry_undoes_no_committ
     simulation.withhold_steps(|_, it| matches!(it, Step::Resolve(..)));
     simulation.network.filters.push(Box::new(move |_, to, packet| {
         let Packet::Stepped(id, reply) = packet else { return false };
-        let is_found = matches!(Answer::of(reply), Some(Answer::Leftovers(..)));
+        let is_found = matches!(Answer::of(reply), Some(Answer::Orphans(..)));
         to == leader && is_found && sender.send((*id, reply.clone())).is_ok()
     }));
     simulation.ask(transfer(payer, 0, 7, None));

@@ -33,7 +33,7 @@ fn sale(adjust: impl FnOnce(&mut Policy)) -> Simulation {
     simulation.scenario.trade.as_mut().unwrap().standing = Some(policy);
     for node in simulation.nodes() {
         let payments = Payments::new(u64::from(node) << 32, policy);
-        simulation.process(node).manager.payments = Some(Rc::new(payments));
+        simulation.process(node).coordinator.payments = Some(Rc::new(payments));
     }
     (0..GROUPS).for_each(|group| _ = simulation.ask(on(group, Op::add("balance", 0, None))));
     simulation.run_for(100 * MILLISECOND);
@@ -151,7 +151,7 @@ fn a_surge_that_is_paced_is_served_at_that_pace_and_the_rest_is_refused() {
     let mut simulation = sale(|_| {});
     simulation.open_prepares(&Vec::from_iter(1..GROUPS));
     let (holder, [payer, _]) = simulation.far_payers();
-    let payments = simulation.process(holder).manager.payments.clone().unwrap();
+    let payments = simulation.process(holder).coordinator.payments.clone().unwrap();
     payments.holder.set_pace(100.try_into().ok());
     let offered = Vec::from_iter((0..60).map(|_| simulation.ask(transfer(payer, 0, 1, None))));
     let mut served_after = |time| {

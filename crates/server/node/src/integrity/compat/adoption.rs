@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use quillmark_integrity::compat::adoption::{Vote, is_outvoted, vote};
 use quillmark_integrity::{CopyReport, adoption_in};
-use quillmark_ledger::{Adoption, Head, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum, Head};
 use quillmark_model::{Applied, CopyId, Data, GroupId, LogRecord, ReplicaId, Stored, World};
 use quillmark_runtime::snapshots;
 use quillmark_store::State;
@@ -44,7 +44,7 @@ pub(crate) struct Adoptions {
     /// The groups whose copies here may not be adopted, or not verified since.
     pending: Mutex<BTreeSet<GroupId>>,
     /// What each of those added up to when it was last read in this incarnation, as for a vote.
-    readings: Mutex<BTreeMap<GroupId, (CopyId, Sums)>>,
+    readings: Mutex<BTreeMap<GroupId, (CopyId, ContentChecksum)>>,
     disputes: Mutex<BTreeMap<GroupId, Dispute>>,
 }
 

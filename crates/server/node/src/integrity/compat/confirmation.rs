@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quillmark_control::View;
 use quillmark_integrity::compat::adoption::{Vote, is_adopted, is_repair};
 use quillmark_integrity::compat::confirmation::{Confirmation, by_operator, confirm};
-use quillmark_ledger::{Adoption, Head, Sums};
+use quillmark_ledger::{Adoption, ContentChecksum, Head};
 use quillmark_model::{Data, GroupId, METADATA_GROUP, ReplicaId, World};
 use quillmark_placement::NodeState;
 use quillmark_replica::SnapshotOrder;
@@ -30,7 +30,7 @@ const DISPUTED: &str =
 #[derive(Default)]
 pub(in crate::integrity) struct Confirmed {
     /// For its last snapshot.
-    stated: Mutex<BTreeMap<GroupId, Option<Sums>>>,
+    stated: Mutex<BTreeMap<GroupId, Option<ContentChecksum>>>,
     /// By an operator. The group may need a snapshot before it can commit that.
     accepted: Mutex<BTreeMap<GroupId, Adoption>>,
 }
@@ -78,7 +78,7 @@ pub(crate) async fn before_sending(
 }
 
 /// What a second copy was found to hold beyond its sums, before the group's last snapshot.
-pub(crate) fn surplus(node: &Node, group: GroupId) -> Option<Sums> {
+pub(crate) fn surplus(node: &Node, group: GroupId) -> Option<ContentChecksum> {
     *node.copies.confirmed.stated.lock().get(&group)?
 }
 
@@ -87,7 +87,7 @@ async fn ask_others(
     view: &View,
     group: GroupId,
     to: ReplicaId,
-) -> Result<Option<Sums>, &'static str> {
+) -> Result<Option<ContentChecksum>, &'static str> {
     let accepted = node.copies.confirmed.accepted.lock().get(&group).copied();
     let mut survey = Survey::take(node, group).await.ok_or("the sender has been removed")?;
     let given = accepted.and_then(|it| by_operator(&survey.own, it));

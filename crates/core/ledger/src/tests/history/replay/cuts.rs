@@ -84,7 +84,7 @@ proptest! {
     ) {
         let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
         entries.into_iter().for_each(|events| run.apply(events));
-        run.group.heading.time = 1_000;
+        run.group.header.time = 1_000;
         run.apply(vec![Event::Resolve(0, 4); run.intents.len()]);
         run.apply(vec![Event::Write("shop", vec![Op::delete("note")])]);
         let (backup, mut records) = (run.group.cut(everything_at(saved)).unwrap().unwrap(), Vec::new());
@@ -116,7 +116,7 @@ proptest! {
     }
 }
 
-/// It has changes before and after the time that is returned, and one that waits to settle.
+/// It has changes before and after the time that is returned, and one that waits to be finalized.
 fn busy() -> (Group, u64) {
     let mut group = keeping();
     let time =
@@ -168,7 +168,10 @@ fn nothing_expires_while_a_group_is_loading() {
     let through = crate::Thresholds { all: time, plain: time };
     for record in &records {
         group.load(record, time, false);
-        group.apply(1, vec![crate::Errand::Expire(crate::Expiry::through(through)).into_request()]);
+        group.apply(
+            1,
+            vec![crate::HistoryRpc::Expire(crate::Expiry::through(through)).into_request()],
+        );
         assert_eq!(group.prove(), Proof::Sound);
     }
     assert_eq!(group.cut(everything_at(time)), Ok(Some(records)));
@@ -200,7 +203,7 @@ fn an_audit_finds_just_the_payments_that_lack_a_leg_however_little_room_it_has()
             let time = id as u64 * 1_000 + u64::from(id == late && !is_first);
             group.apply(1, vec![resolve(id, Some(Counted { time, vote }))]);
         }
-        group.heading.time = now;
+        group.header.time = now;
         group.apply(1, Vec::new());
         records.extend(group.cut(everything_at(now)).unwrap().unwrap());
     }
@@ -231,7 +234,7 @@ fn very_many_small_legs_of_one_time_are_restored_in_pieces() {
     let pieces = Vec::from_iter(writes.iter().filter(|it| !records.contains(it)));
     let mut group = Group::default();
     assert!(matches!(group.load(pieces[0], time, false), Some(Outcome::Refusal(_))));
-    group.heading.is_second = true;
+    group.header.is_second = true;
     assert!(matches!(group.load(pieces[1], time, false), Some(Outcome::Aborted(_))));
     // An interrupted restore begins again, and any write may be repeated.
     for write in pieces[..2].iter().copied().chain(&writes).chain(pieces.iter().copied()) {

@@ -1,7 +1,6 @@
 //! Surveys against the same replay, while the group is written.
 
-use super::super::races::Overtaken;
-use super::*;
+use super::{super::races::Overtaken, *};
 use crate::{GroupSurvey, Totals, entry_key, keys::as_number};
 use quillmark_proto::Finding;
 use std::cell::Cell;
@@ -12,7 +11,7 @@ fn of_key(key: &'static str, time: u64) -> Cut {
 
 fn current() -> Group {
     let mut group = keeping();
-    (group.heading.is_second, group.heading.is_third) = (true, true);
+    (group.header.is_second, group.header.is_third) = (true, true);
     group
 }
 
@@ -44,7 +43,7 @@ proptest! {
         is_third: bool,
     ) {
         let mut run = Run { group: keeping(), writes: Vec::new(), intents: Vec::new(), ids: 0 };
-        run.group.heading.is_third = is_third;
+        run.group.header.is_third = is_third;
         run.apply(Vec::new());
         for (events, time, key, reads) in entries {
             let (before, head) = (run.group.data.clone(), run.group.head());
@@ -91,7 +90,7 @@ fn a_sum_of_balances_reads_no_entries_until_a_balance_is_among_them() {
 fn a_group_from_an_earlier_release_has_its_entries_read() {
     let mut group = keeping();
     group.write("bank", Op::put("balance", "7"));
-    group.heading = current().heading;
+    group.header = current().header;
     let time = group.write("shop", Op::put("balance", "5"));
     assert_eq!(group.sums(time), Some(("12".into(), true)));
 }

@@ -9,7 +9,7 @@ use crate::{
 use quillmark_ledger::{Reconcile, Step};
 use quillmark_model::GroupId;
 use quillmark_proto::{Leg, Op, reply::Outcome};
-use quillmark_transactions::{Manager, Thrift};
+use quillmark_transactions::{LastAgentPolicy, TransactionCoordinator};
 
 impl Stage {
     /// Two groups that keep their majorities without the followers of group 0.
@@ -24,8 +24,8 @@ impl Stage {
     /// The leader of group 0 crashes with the decision on `legs` in its log alone. Returns the request's number.
     fn strand_decision(&mut self, legs: Vec<Leg>) -> usize {
         let Stage { simulation, nodes, .. } = self;
-        simulation.process(nodes[0]).manager.manager =
-            Manager::new(1, Thrift { tasks: 0, sharers: 0 });
+        simulation.process(nodes[0]).coordinator.coordinator =
+            TransactionCoordinator::new(1, LastAgentPolicy { tasks: 0, sharers: 0 });
         nodes[1..].iter().for_each(|&node| simulation.starve(0, node));
         let payment = simulation.begin_order(whole(legs, ""), 50 * SECOND);
         simulation.deliver_payment(payment, 0, nodes[0]);

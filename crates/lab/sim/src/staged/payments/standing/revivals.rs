@@ -231,7 +231,7 @@ fn a_resent_payment_is_credited_once_though_its_second_attempt_reaches_the_shop_
     simulation.network.filters.clear();
 
     // The first attempt's prepare stays, and so does the second's intent.
-    simulation.withhold_steps(|_, it| matches!(it, Step::Inquire(_)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::QueryStatus(_)));
     let is_commit = |it| matches!(it, Some(Step::Resolve(_, Some(_))));
     let commits = simulation
         .capture(move |it| matches!(it, Packet::Step(.., step) if is_commit(Step::of(step))));
