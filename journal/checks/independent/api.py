@@ -14,6 +14,7 @@ import xxhash
 
 Message = Any
 SECOND = 10**9
+RUST_CLIENT = -1  # Stands for the node of a copy that went through that client.
 CHANNEL_OPTIONS = [
     ("grpc.enable_retries", 0),
     ("grpc.enable_http_proxy", 0),

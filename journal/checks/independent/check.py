@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
-from api import SECOND, Message, group_of, pb, read_rows
+from api import RUST_CLIENT, SECOND, Message, group_of, pb, read_rows
 from cuts import Cuts
 from record import NEVER, PROMISES, Peak, Record, Request, Row, Verdict
 from replay import replay
@@ -54,6 +54,9 @@ def check_outcome(write: Request, verdict: Verdict) -> None:
             verdict.counts[f"refused as {pb.Refusal.Reason.Name(reason)}"] += 1
     else:
         verdict.counts["unknown, and ran" if write.time else "unknown, and did not run"] += 1
+    if len(write.copies) == 1 and write.copies[0].node == RUST_CLIENT:
+        outcome = "refused" if write.sent == NEVER else "answered" if reply else "unknown"
+        verdict.counts[f"{outcome} through the Rust client"] += 1
     if len(write.copies) > 1:
         replies = [it.reply for it in write.copies if it.reply and it.is_answered]
         outcomes = {(it.time, it.done.SerializeToString()) for it in replies if it.done.results}

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import grpc
-from api import CHANNEL_OPTIONS, Log, Message, group_of, now, pb
+from api import CHANNEL_OPTIONS, RUST_CLIENT, Log, Message, group_of, now, pb
 
 Refusal = pb.Refusal
 FINAL = (Refusal.EXPIRED, Refusal.INVALID, Refusal.DENIED, Refusal.TOO_OLD)
@@ -37,6 +37,8 @@ class Client:
         self.loop = asyncio.get_running_loop()
         self.skew = 0.0  # Of this client's wall clock, in seconds.
         self.unary_share = 0.03
+        self.pipe: Pipe | None = None
+        self.pipe_share = 0.1
 
     def prepare(self, body: bytes, account: bytes, is_write: bool, seconds: float) -> Call:
         deadline = int((time.time() + self.skew + seconds) * 1e6)
@@ -48,7 +50,9 @@ class Client:
 
     def send(self, call: Call, node: int = 0) -> None:
         call.tries += 1
-        if random.random() < self.unary_share:
+        if self.pipe and random.random() < self.pipe_share:
+            self.pipe.send(call)
+        elif random.random() < self.unary_share:
             link = self.links[node or random.choice(self.nodes)][0]
             link.unary.add(task := self.loop.create_task(link.execute(call)))
             task.add_done_callback(link.unary.discard)
@@ -79,7 +83,9 @@ class Client:
 
     @property
     def open(self) -> int:
-        return sum(len(it.open) + len(it.unary) for links in self.links.values() for it in links)
+        links = [it for links in self.links.values() for it in links]
+        piped = len(self.pipe.open) if self.pipe else 0
+        return piped + sum(len(it.open) + len(it.unary) for it in links)
 
     async def close(self) -> None:
         """Whatever is still open after 15 s is recorded as unanswered."""
@@ -95,6 +101,8 @@ class Client:
                     task.cancel()
                 await asyncio.wait(tasks)
                 await it.channel.close()
+        if self.pipe:
+            await self.pipe.close()
         self.log.flush()
 
 
@@ -165,6 +173,37 @@ class Link:
                 reply = pb.Reply(refusal=refusal)
         finally:
             self.client.answered(call, 0, sent, reply)
+
+
+class Pipe:
+    """The Rust client, whose one answer stands for all the copies that it has sent."""
+
+    def __init__(self, client: Client, process: asyncio.subprocess.Process) -> None:
+        self.client, self.process, self.tags = client, process, 0
+        self.open: dict[int, tuple[Call, int]] = {}
+        self.task = asyncio.create_task(self.read())
+
+    def send(self, call: Call) -> None:
+        assert self.process.stdin
+        self.tags += 1
+        self.open[self.tags] = call, now()
+        request = call.request + b"\x08" + varint(self.tags)
+        self.process.stdin.write(len(request).to_bytes(4, "little") + request)
+
+    async def read(self) -> None:
+        assert (output := self.process.stdout)
+        with suppress(asyncio.IncompleteReadError):
+            while length := await output.readexactly(4):
+                data = await output.readexactly(int.from_bytes(length, "little"))
+                call, sent = self.open.pop((reply := pb.Reply.FromString(data)).tag)
+                self.client.answered(call, RUST_CLIENT, sent, reply)
+
+    async def close(self) -> None:
+        assert not self.task.done(), "The Rust client has ended by itself."
+        self.process.kill()
+        await self.task
+        for call, sent in self.open.values():
+            self.client.answered(call, RUST_CLIENT, sent, None)
 
 
 def varint(number: int) -> bytes:

@@ -49,6 +49,7 @@ KINDS = {
     ),
     "five": Kind(FAILURES + DISKS + "move_and_fail few_clocks_wrong flood", size=6, replicas=5),
     "fast-path": Kind(FAILURES + "old_disk move_and_fail few_clocks_wrong most_clocks_jump flood"),
+    "long-jumps": Kind("clocks_are_seldom_right other_clocks_stay_wrong", size=7),
     "sample": Kind("kill pause move flood export"),
 }
 
@@ -76,7 +77,7 @@ def record(
 
     cluster.found()
     plan = {"addresses": cluster.addresses, "groups": cluster.groups, "rate": options.rate / 2}
-    plan["fast"] = options.kind == "fast-path"
+    plan |= {"fast": options.kind == "fast-path", "pipe": options.pipe}
     (root / "plan.json").write_text(json.dumps(plan))
     (root / "skew").write_text("0")
     cluster.log.add("plan", cluster.groups, time.time_ns() - now())
@@ -132,6 +133,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--rate", type=int, default=2500, help="requests a second, besides floods")
     parser.add_argument("--faults", help="other methods of `Faults` than the kind's own")
+    parser.add_argument("--pipe", help="the Rust client's example of that name, to test it too")
     options = parser.parse_args()
     root, kind = options.root.resolve(), KINDS[options.kind]
     prepare_network()

@@ -8,19 +8,25 @@ import sys
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
 import workload
 from api import SECOND, Message, now
-from client import Client
+from client import Client, Pipe
 
 BUSY_ACCOUNTS = {*workload.MERCHANTS, *workload.BANKS, workload.FEES, b"free/merchant"}
 
 
-def connect(root: Path, name: str, links: int = 2) -> tuple[Client, Any]:
+async def connect(root: Path, name: str, links: int = 2) -> tuple[Client, Any]:
     plan = json.loads((root / "plan.json").read_text())
     addresses = {int(node): it for node, it in plan["addresses"].items()}
-    return Client(addresses, plan["groups"], root / name, links), plan
+    client = Client(addresses, plan["groups"], root / name, links)
+    if plan["pipe"] and name in ("load-1", "flood"):
+        line = [plan["pipe"], *addresses.values()]
+        process = await asyncio.create_subprocess_exec(*line, stdin=PIPE, stdout=PIPE)
+        client.pipe = Pipe(client, process)
+    return client, plan
 
 
 async def insist(client: Client, requests: Iterable[Message]) -> None:
@@ -36,7 +42,7 @@ async def insist(client: Client, requests: Iterable[Message]) -> None:
 
 
 async def open_accounts(root: Path) -> None:
-    client, _ = connect(root, "openings")
+    client, _ = await connect(root, "openings")
     await asyncio.sleep(0.5)
     await insist(client, workload.openings())
     await insist(client, workload.deposits())
@@ -65,7 +71,7 @@ def begin(client: Client, request: Message) -> None:
 
 
 async def steady(root: Path, name: str) -> None:
-    client, plan = connect(root, name)
+    client, plan = await connect(root, name)
     mix = workload.Workload(plan["fast"])
     last, owed = now(), 0.0
     while not (root / "stop").exists():
@@ -86,10 +92,11 @@ async def steady(root: Path, name: str) -> None:
 
 async def flood(root: Path, name: str) -> None:
     """For each line of input, sends requests as fast as it can, and ignores every window."""
-    client, _ = connect(root, name, links=4)
+    client, _ = await connect(root, name, links=4)
     client.unary_share = 0.005
     while line := await asyncio.to_thread(sys.stdin.readline):
         kind, count = line.split()
+        client.pipe_share = random.choice([0, 0, 1])
         requests = [workload.flood_request(kind) for _ in range(1000)]
         bodies = [(it.SerializeToString(), it.account) for it in requests]
         for it in bodies[:300]:  # These find the leaders.

@@ -52,7 +52,7 @@ class Check:
 
     def record(self, kind: str, seconds: int, rate: int) -> bool:
         words = self.options.program, str(self.root / kind), kind
-        sizes = f"--seconds={seconds}", f"--rate={rate}"
+        sizes = f"--seconds={seconds}", f"--rate={rate}", f"--pipe={self.options.pipe}"
         # With a namespace for its processes too, none of them can outlive the episode.
         apart = "unshare", "--net", "--pid", "--kill-child", "--mount-proc"
         if code := self.script("episode.py", kind, *words, *sizes, prefix=apart):
@@ -108,4 +108,5 @@ if __name__ == "__main__":
     parser.add_argument("root", type=Path)
     parser.add_argument("--seconds", type=int, default=210, help="of faults, for each cluster")
     parser.add_argument("--rate", type=int, default=2500, help="of requests, for each cluster")
+    parser.add_argument("--pipe", default="", help="the Rust client's example of that name")
     sys.exit(Check(parser.parse_args()).run())
