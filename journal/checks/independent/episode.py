@@ -37,7 +37,7 @@ class Kind:
 
 KINDS = {
     "failures": Kind(FAILURES + DISKS + "move move_and_fail flood", groups=2000),
-    "clocks": Kind(CLOCKS + "most_restart_in_a_jump move_and_fail", size=5),
+    "clocks": Kind(CLOCKS + "move_and_fail", size=5),
     "any-clocks": Kind(ANY_CLOCKS * 2 + "most_clocks_jump few_clocks_wrong clocks_stay_wrong"),
     "overload": Kind(
         "flood flood flood flood move_and_fail kill",

@@ -16,7 +16,12 @@ from check import show
 from record import PROMISES, Verdict
 
 # Each line runs beside the others.
-SCHEDULE = [["failures", "clocks"], ["five", "any-clocks"], ["witness", "overload"], ["fast-path"]]
+SCHEDULE = [
+    ["failures", "clocks"],
+    ["any-clocks", "five"],
+    ["witness", "overload"],
+    ["long-jumps", "fast-path"],
+]
 COVERAGE = {
     "acknowledged writes": 1_000_000,
     "standing_payments_total": 50_000,
@@ -27,6 +32,7 @@ COVERAGE = {
     "ran: release": 100,
     "aborted as HOLD_EXPIRED": 100,
     "aborted as FROZEN": 100,
+    "refused through the Rust client": 100,
     "old_disk": 1,
     "empty_disk": 1,
     "restored backups": 1,
@@ -38,7 +44,8 @@ class Check:
         self.options, self.root = options, options.root.resolve()
         self.total, self.gaps = Verdict(), list[str]()
         self.judges = ThreadPoolExecutor(8)
-        self.limit = time.monotonic() + 2 * options.seconds + 290
+        self.end_of_faults = time.monotonic() + 2 * options.seconds + 90
+        self.limit = self.end_of_faults + 270
 
     def script(self, name: str, kind: str, *words: str, prefix: tuple[str, ...] = ()) -> int:
         line = [*prefix, sys.executable, str(Path(__file__).with_name(name)), *words]
@@ -61,7 +68,9 @@ class Check:
 
     def run_line(self, kinds: list[str]) -> None:
         for kind in kinds:
-            if self.record(kind, self.options.seconds, self.options.rate):
+            left = int(self.end_of_faults - time.monotonic())
+            seconds = max(left, 30) if kind == kinds[-1] else self.options.seconds
+            if self.record(kind, seconds, self.options.rate):
                 self.judges.submit(self.script, "check.py", kind, str(self.root / kind))
 
     def plant_lies(self) -> None:
@@ -106,7 +115,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("root", type=Path)
-    parser.add_argument("--seconds", type=int, default=210, help="of faults, for each cluster")
+    parser.add_argument("--pipe", required=True, help="the Rust client's example of that name")
+    parser.add_argument("--seconds", type=int, default=170, help="of faults, for each cluster")
     parser.add_argument("--rate", type=int, default=2500, help="of requests, for each cluster")
-    parser.add_argument("--pipe", default="", help="the Rust client's example of that name")
     sys.exit(Check(parser.parse_args()).run())
