@@ -191,7 +191,8 @@ class Pipe:
         self.process.stdin.write(len(request).to_bytes(4, "little") + request)
 
     async def read(self) -> None:
-        assert (output := self.process.stdout)
+        output = self.process.stdout
+        assert output
         with suppress(asyncio.IncompleteReadError):
             while length := await output.readexactly(4):
                 data = await output.readexactly(int.from_bytes(length, "little"))

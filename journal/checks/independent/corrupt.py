@@ -110,7 +110,10 @@ class Liar:
         self.payment().legs[0].ops[-1].add.floor = 10**9
 
     def rules_a_payment_is_declined_for_nothing(self) -> None:
-        self.find("aborted", "BELOW_FLOOR", "free/p").legs[0].ops[0].add.floor = -(10**9)
+        """As frozen, at a time when its account had just been opened."""
+        payment = self.find("aborted", "reason: FROZEN")
+        account = payment.legs[payment.reply.aborted.leg].account
+        payment.reply.time = self.record.history[account][0].time
 
     def hold_of_a_capture(self) -> tuple[Any, list[Any]]:
         name = self.find("done", "release", "memo").legs[0].ops[0].release.id
