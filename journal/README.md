@@ -246,6 +246,7 @@ How the promises were checked, and what each check found.
 - [The simulator for 0.3](checks/simulator-for-0.3.md). Its seeds, the planted bugs and the model, with four fixes and two failures that are open.
 - [All the planted bugs](checks/planted-bugs.md). What caught each, and five that the checks had stopped catching.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.
+- [The independent check of 0.4](checks/independent-check-0.4.md). A model-made check of 17 promises over millions of writes, with wrong clocks, floods, holds and rules.
 - [Recovery model](checks/recovery-model.md). An exhaustive model of the recovery rule, and the lost writes that it found.
 - [Payments under attack](checks/payments-under-attack.md). A separate checker of payments, rules and holds, with faults aimed at standing prepares.
 - [Power loss](checks/power-loss.md). 131 power cuts on virtual machines, under load.
