@@ -48,6 +48,6 @@ Earlier entries of this journal use the words on the left.
   The script therefore reports each file that has both names. It became `map_edit`.
 - **One planted bug no longer compiled.** An earlier refit with fuzz had put the line of `acknowledge-before-sync` into another function.
   The lint only checks that a patch applies. The patch is mended, and all the others were applied and type-checked.
-- **Grouping ends few import cycles.** Four pairs of modules needed only a constant, a trait or a function moved.
+- **Grouping ends few import cycles.** Five pairs of modules needed only one item moved.
   Most of the rest join a message type to the code that handles it, or the map to its planners, and were left.
 - **The profile for release builds goes by the names of functions.** It must be [renewed](250-profile-guided-optimisation.md) after a change like this.

@@ -1,7 +1,8 @@
-//! Whether the feed's cursors have been voided since the loss, which every revival waits for.
+//! Whether the feed's cursors have been voided since the loss, which every forced recovery waits
+//! for.
 //!
 //! A lost group commits nothing and closes no time, and whatever its survivors have applied is in the best log.
-//! So a cursor that is made after the loss covers nothing that the revival takes back.
+//! So a cursor that is made after the loss covers nothing that the forced recovery takes back.
 
 use crate::survey::Survey;
 use quillmark_model::{Disk, MapVersion};

@@ -1,4 +1,6 @@
-//! What `quillmark cluster recover` decides. It does no I/O, so the simulator runs it too.
+//! Forced recovery, which other systems call unsafe recovery: what `quillmark cluster recover`
+//! decides when groups have lost their majority for good. It does no I/O, so the simulator runs it
+//! too.
 //!
 //! The caller asks every node for its survivors, gives the answers to [`Recovery::step`], does as that
 //! says, and goes round again. The steps come in this order:
@@ -15,7 +17,7 @@
 //! group can end by then, and [`Repair`] to those of which a revived group has lost its whole share.
 
 mod cursors;
-mod fate;
+mod decision;
 mod recovery;
 mod repair;
 mod stranded;

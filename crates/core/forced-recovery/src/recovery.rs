@@ -3,7 +3,7 @@
 use crate::{
     Obstacle,
     cursors::Cursors,
-    fate::{Fate, Group, condemned_last},
+    decision::{Decision, Group, condemned_last},
     survey::Survey,
 };
 use quillmark_model::{Disk, GroupId, LEAP, METADATA_GROUP, MapVersion, NodeId, ReplicaId};
@@ -99,15 +99,15 @@ impl Recovery {
         survey.require(|disk| disk.listed)?;
         survey.require_informed(self.barrier)?;
 
-        let metadata =
-            given_up.map_or_else(|| fate_of(survey, METADATA_GROUP, false), |_| Fate::BeyondHelp);
+        let metadata = given_up
+            .map_or_else(|| decision_for(survey, METADATA_GROUP, false), |_| Decision::BeyondHelp);
         let keeper = match metadata {
-            Fate::Lost(best) | Fate::Pending(best) => holder(survey, METADATA_GROUP, best),
+            Decision::Lost(best) | Decision::Pending(best) => holder(survey, METADATA_GROUP, best),
             _ => given_up.and_then(|last| holder(survey, METADATA_GROUP, last)),
         };
         let is_map_lost = match metadata {
-            Fate::Lost(_) | Fate::BeyondHelp => true,
-            Fate::Pending(_) => {
+            Decision::Lost(_) | Decision::BeyondHelp => true,
+            Decision::Pending(_) => {
                 keeper.is_some_and(|(disk, _)| !survey.answers[&disk].is_map_current)
             }
             _ => survey.newest.metadata_destroyed,
@@ -120,21 +120,23 @@ impl Recovery {
             survey.require(|disk| disk.current)?;
         }
 
-        let fate = |&group| match group {
+        let decision = |&group| match group {
             METADATA_GROUP => (group, metadata),
-            _ => (group, fate_of(survey, group, !is_map_lost)),
+            _ => (group, decision_for(survey, group, !is_map_lost)),
         };
-        let fates: BTreeMap<_, _> = survey.groups.keys().map(fate).collect();
-        let those = |fits: &dyn Fn(Fate) -> bool| {
-            let fitting = fates.iter().filter(|(_, fate)| fits(**fate));
+        let decisions: BTreeMap<_, _> = survey.groups.keys().map(decision).collect();
+        let those = |fits: &dyn Fn(Decision) -> bool| {
+            let fitting = decisions.iter().filter(|(_, decision)| fits(**decision));
             fitting.map(|(&group, _)| group).collect::<BTreeSet<_>>()
         };
         let room = MAX_ASKED - self.asked.len();
-        self.asked.extend(those(&|fate| fate == Fate::Unknown).into_iter().take(room));
-        let steady = self.keep_steady(survey, those(&|fate| matches!(fate, Fate::Lost(_))));
-        let left =
-            Obstacle::Groups(those(&|it| !matches!(it, Fate::Alive | Fate::BeyondHelp)).len());
-        let is_map_gone = metadata == Fate::BeyondHelp || survey.newest.metadata_destroyed;
+        self.asked.extend(those(&|decision| decision == Decision::Unknown).into_iter().take(room));
+        let steady =
+            self.keep_steady(survey, those(&|decision| matches!(decision, Decision::Lost(_))));
+        let left = Obstacle::Groups(
+            those(&|it| !matches!(it, Decision::Alive | Decision::BeyondHelp)).len(),
+        );
+        let is_map_gone = metadata == Decision::BeyondHelp || survey.newest.metadata_destroyed;
         let is_recorded = survey.require_recorded().is_ok();
         let is_map_ready = if is_map_gone {
             // Nothing else will ever lift a fence, confirm a map, or let a sole voter be read.
@@ -145,7 +147,7 @@ impl Recovery {
         if left == Obstacle::Groups(0) && is_map_ready {
             // Until then the survivors may be counting on a member that a later map has dropped.
             if is_map_lost { survey.require_agreement() } else { survey.require_recorded() }?;
-            let empty = those(&|fate| fate == Fate::BeyondHelp).len() as u64;
+            let empty = those(&|decision| decision == Decision::BeyondHelp).len() as u64;
             let beyond_help = empty + survey.newest.groups_destroyed;
             return Ok(Step::Done { beyond_help, is_map_gone, condemned: condemned(survey) });
         }
@@ -154,8 +156,10 @@ impl Recovery {
         if must_leap {
             survey.require_agreement()?;
         }
-        let at_stake =
-            |fate| matches!(fate, Fate::Lost(_)) || must_leap && matches!(fate, Fate::Pending(_));
+        let at_stake = |decision| {
+            matches!(decision, Decision::Lost(_))
+                || must_leap && matches!(decision, Decision::Pending(_))
+        };
         let new = &those(&at_stake) - &self.agreed;
         if !new.is_empty() || is_map_gone && !self.has_asked {
             self.has_asked = true;
@@ -170,7 +174,7 @@ impl Recovery {
         };
         let blank = || ReviveRequest { map_version: newest, ..ReviveRequest::default() };
         if must_leap {
-            if matches!(metadata, Fate::Lost(_)) && !steady.contains(&METADATA_GROUP) {
+            if matches!(metadata, Decision::Lost(_)) && !steady.contains(&METADATA_GROUP) {
                 return Err(left);
             }
             // The node that is to make the next edits can tell whether it has made one already.
@@ -203,7 +207,9 @@ impl Recovery {
             ));
         };
         let mut chosen = BTreeMap::<_, Vec<_>>::new();
-        for (disk, survivor) in steady.iter().filter_map(|&it| revival(survey, it, fates[&it])) {
+        for (disk, survivor) in
+            steady.iter().filter_map(|&it| forced_recovery(survey, it, decisions[&it]))
+        {
             chosen.entry(disk).or_default().push(survivor);
         }
         for (disk, survivors) in chosen {
@@ -243,11 +249,11 @@ impl Recovery {
     }
 }
 
-fn fate_of(survey: &Survey, group: GroupId, may_have_later_maps: bool) -> Fate {
+fn decision_for(survey: &Survey, group: GroupId, may_have_later_maps: bool) -> Decision {
     let survivors: Vec<_> =
         survey.groups.get(&group).into_iter().flatten().map(|it| it.1).collect();
     Group { survivors: &survivors, newest_map: survey.newest.map_version, may_have_later_maps }
-        .fate()
+        .decision()
 }
 
 fn condemned(survey: &Survey) -> BTreeMap<GroupId, NodeId> {
@@ -263,8 +269,12 @@ fn holder<'a>(survey: &Survey<'a>, group: GroupId, replica: u64) -> Option<(Disk
 }
 
 /// The order that revives a lost group, in a term that no survivor has reached.
-fn revival(survey: &Survey, group: GroupId, fate: Fate) -> Option<(Disk, Survivor)> {
-    let Fate::Lost(best) = fate else { return None };
+fn forced_recovery(
+    survey: &Survey,
+    group: GroupId,
+    decision: Decision,
+) -> Option<(Disk, Survivor)> {
+    let Decision::Lost(best) = decision else { return None };
     let (disk, &Survivor { last_term, last_index, .. }) = holder(survey, group, best)?;
     let term = survey.groups[&group].iter().map(|(_, it)| it.term).max()?.saturating_add(1);
     Some((disk, Survivor { group, term, last_term, last_index, ..Survivor::default() }))
@@ -294,7 +304,8 @@ mod tests {
             ..Survivors::default()
         };
         let answers = [answer(1, log(9, (2, 50))), answer(2, log(3, (3, 40)))];
-        let (disk, order) = revival(&Survey::new(&answers).unwrap(), 7, Fate::Lost(2)).unwrap();
+        let (disk, order) =
+            forced_recovery(&Survey::new(&answers).unwrap(), 7, Decision::Lost(2)).unwrap();
         assert_eq!((disk.node, order), (2, log(10, (3, 40))));
     }
 }

@@ -222,7 +222,7 @@ impl ApplyContext<'_> {
                 Command::Configure(new) => {
                     membership = new;
                     if header.is_second && new.has_sole_voter() {
-                        ledger.note_revival();
+                        ledger.note_forced_recovery();
                     }
                     None
                 }

@@ -35,8 +35,8 @@ pub struct Head {
     pub has_unfinalized: bool,
     /// Whether a restore has yet to say that all its history is in. Nothing expires until then.
     pub is_loading: bool,
-    /// It prepares no attempt that was born by this time. A revival raises that, and so does a
-    /// status query.
+    /// It prepares no attempt that was born by this time. A forced recovery raises that, and so
+    /// does a status query.
     pub abort_watermark: u64,
 }
 

@@ -30,7 +30,7 @@ pub use apply::{
 pub use budget::hot_usage::HotUsage;
 pub use budget::permits::Permit;
 pub use budget::{Budget, Limits};
-pub use consensus::{Path, is_loadable, memory_of};
+pub use consensus::{ForcedRecovery, Path, is_loadable, memory_of};
 pub use member::Spares;
 pub use observed_times::observe_record;
 pub use placement::Placement;
@@ -41,4 +41,4 @@ pub use snapshot::{Snapshot, SnapshotOrder};
 pub use spool::{Delivery, EntriesOrder, SpoolTask};
 pub use stalls::Stalls;
 pub use status::{Role, Status};
-pub use turn::{ApplierUse, Effects, Input, LogWrite, Revival, Turn};
+pub use turn::{ApplierUse, Effects, Input, LogWrite, Turn};

@@ -303,7 +303,7 @@ impl<T> Replica<T> {
             (Input::SnapshotEnded(to, how), Some(member)) => member.snapshot_ended(to, how, turn),
             (Input::EntriesEnded(to, how), Some(member)) => member.entries_ended(to, how, turn),
             (Input::Vouched(round), Some(member)) => member.vouched(round),
-            (Input::Revive(revival), Some(member)) => member.revive(revival, turn),
+            (Input::Revive(forced_recovery), Some(member)) => member.revive(forced_recovery, turn),
             (Input::Resume(id), Some(member)) if id == member.id() => member.resume(turn),
 
             (Input::Request(request, ticket), _)

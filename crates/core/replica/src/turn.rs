@@ -1,13 +1,13 @@
 //! What goes into a replica's turn, and what comes out.
 
 use crate::{
-    Applier, Budget, Context, Delivery, Drafted, Path, Permit, Placement, ReadResult, Snapshot,
-    Spares, SpoolTask, Task, budget::permits::Purpose, redirect::redirect_to,
+    Applier, Budget, Context, Delivery, Drafted, ForcedRecovery, Path, Permit, Placement,
+    ReadResult, Snapshot, Spares, SpoolTask, Task, budget::permits::Purpose, redirect::redirect_to,
 };
 use quillmark_ledger::{Adoption, EntryHeader, Pooled, Unfinished};
 use quillmark_model::{
     Body, CopyId, Data, Ending, Entry, Envelope, GroupId, IncarnationId, LogRecord, METADATA_GROUP,
-    MapVersion, Moment, NodeId, Position, ReadRound, ReplicaId, Urgency, World,
+    MapVersion, Moment, NodeId, ReadRound, ReplicaId, Urgency, World,
 };
 use quillmark_proto::{Refusal, Reply, Request};
 use quillmark_time::WallTime;
@@ -51,21 +51,7 @@ pub enum Input<T> {
     /// This replica's copy, which was quarantined for a failed read, can be read again.
     Resume(ReplicaId),
     /// Most of the group's disks are destroyed, and an operator has chosen this replica to go on.
-    Revive(Revival),
-}
-
-/// Makes a replica the only voter of its group. Its log must be the best of all the survivors'.
-#[derive(Debug, Clone, Copy)]
-pub struct Revival {
-    /// Where its log ended when they were compared.
-    pub last: Position,
-    /// Later than any survivor's term.
-    pub term: u64,
-}
-
-impl Revival {
-    /// Beyond any term that elections can reach, and far below those that peers refuse to hear.
-    pub const MAX_TERM: u64 = 1 << 60;
+    Revive(ForcedRecovery),
 }
 
 /// A record to make durable. A group's writes must complete in order.

@@ -1,6 +1,6 @@
 //! What a node takes the time to be, how its ledger time rises, and when a time from `Now` is past.
 
-use crate::{Io, revival::is_destroyed};
+use crate::{Io, forced_recovery::is_destroyed};
 use quillmark_control::View;
 use quillmark_model::{FAR_AHEAD, GroupId, NodeId, ReplicaId};
 use quillmark_replica::Replica;

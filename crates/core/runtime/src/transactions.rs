@@ -3,9 +3,8 @@
 use crate::{
     Io, Waiter,
     clients::{is_withdrawn, reply, submit_to_replicas},
-    payments,
-    revival::{Log, is_destroyed, own_log, voters},
-    time,
+    forced_recovery::{Log, is_destroyed, own_log, voters},
+    payments, time,
 };
 use quillmark_control::{Health, View};
 use quillmark_ledger::Attempt;

@@ -10,7 +10,8 @@ use quillmark_forced_recovery::{Obstacle, Recovery, Step};
 use quillmark_model::{Data, GroupId, NodeId, ReplicaId};
 use quillmark_placement::Change;
 use quillmark_proto::{DiskName, ReviveRequest, Survivor, Survivors};
-use quillmark_runtime::revival::{self, Log};
+use quillmark_runtime::forced_recovery;
+use quillmark_runtime::forced_recovery::Log;
 
 /// From the end of the faults.
 const TIMEOUT: Micros = 120 * SECOND;
@@ -114,8 +115,9 @@ impl Simulation {
         if !self.takes_calls(node) {
             return None;
         }
-        let mut answer =
-            self.wire(node, |io| revival::survivors(io, recovery.question(), |it| io.log_of(it)))?;
+        let mut answer = self.wire(node, |io| {
+            forced_recovery::survivors(io, recovery.question(), |it| io.log_of(it))
+        })?;
         let data = &self.process(node).data;
         for Survivor { group, is_condemned, .. } in &mut answer.survivors {
             *is_condemned =
@@ -127,7 +129,7 @@ impl Simulation {
     pub(crate) fn deliver_order(&mut self, disk: DiskName, order: ReviveRequest) {
         if self.takes_calls(disk.node) {
             self.reach_time(disk.node, order.time);
-            self.wire(disk.node, |io| revival::revive(io, order, |group| io.log_of(group)));
+            self.wire(disk.node, |io| forced_recovery::revive(io, order, |group| io.log_of(group)));
         }
     }
 

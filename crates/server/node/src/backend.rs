@@ -2,7 +2,7 @@
 
 use crate::{
     Node,
-    admin::{changes, faults, init, moves, now, retention, revival, status},
+    admin::{changes, faults, forced_recovery, init, moves, now, retention, status},
     beginning, feed, integrity,
     path::Waiter,
 };
@@ -135,7 +135,7 @@ impl Backend for NodeBackend {
     }
 
     fn survivors(&self, request: ListSurvivorsRequest) -> Option<Survivors> {
-        revival::survivors(&self.0, request)
+        forced_recovery::survivors(&self.0, request)
     }
 
     fn figures(&self) -> quillmark_proto::Figures {
@@ -151,7 +151,7 @@ impl Backend for NodeBackend {
     }
 
     fn revive(&self, order: ReviveRequest) -> Result<(), Status> {
-        revival::revive(&self.0, order)
+        forced_recovery::revive(&self.0, order)
     }
 
     fn ledger_time(&self) -> u64 {

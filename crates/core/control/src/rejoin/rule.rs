@@ -216,7 +216,7 @@ impl Evidence {
     }
 
     /// Whether that keeps this disk's replica of `subject` silent, for want of a current map.
-    pub(super) fn awaits_revival(&self, map: &Map, subject: Subject) -> bool {
+    pub(super) fn awaits_forced_recovery(&self, map: &Map, subject: Subject) -> bool {
         !self.is_map_current(map) && self.may_be_revived(map, subject)
     }
 

@@ -141,7 +141,8 @@ impl Verdict {
     fn count(&mut self, subject: Subject, groups: u64) -> bool {
         let Some(wait) = self.evidence.wait(&self.map, subject) else { return true };
         self.silent += groups;
-        self.stranded += groups * u64::from(self.evidence.awaits_revival(&self.map, subject));
+        self.stranded +=
+            groups * u64::from(self.evidence.awaits_forced_recovery(&self.map, subject));
         self.awaited.extend(wait.awaited);
         false
     }

@@ -38,10 +38,14 @@ impl Ledger<'_> {
     }
 
     /// Runs an entry that leaves the group one voter, which only a revived group has.
-    pub(crate) fn note_revival(&mut self) {
+    pub(crate) fn note_forced_recovery(&mut self) {
         if self.overlay.group() != METADATA_GROUP {
             let mut tally = self.summary.tally;
-            transactions::note_revival(self.summary.time.max(self.header.time), &mut tally, self);
+            transactions::note_forced_recovery(
+                self.summary.time.max(self.header.time),
+                &mut tally,
+                self,
+            );
             self.summary.tally = tally;
         }
     }

@@ -188,8 +188,9 @@ fn entries_of_the_second_cluster_version_and_their_results_are_as_in_the_sample(
     let (mut group, mut lines) = (Group::default(), Vec::new());
     let intent = prepare(1, [Op::add("posted", 1, None)]).to_request("shop".into());
     let writes = Command::Writes(Batch::new(1, vec![super::deposit(7, 9), intent]));
-    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-    for (time, command) in [(100, writes), (200, revival)] {
+    let forced_recovery =
+        Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    for (time, command) in [(100, writes), (200, forced_recovery)] {
         let entry =
             command.to_entry(1, EntryHeader { time, is_second: true, ..EntryHeader::default() });
         group.store(&entry);
@@ -213,9 +214,10 @@ fn a_home_that_has_retracted_its_vote_keeps_its_keys_and_commits_only_after_a_re
     let Some(Answer::Orphans(found, _)) = Answer::of(&group.search(vote)) else { panic!() };
     assert!(found[0].votes.is_empty());
 
-    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    let forced_recovery =
+        Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
     let header = EntryHeader { time: 200, is_second: true, ..EntryHeader::default() };
-    group.store(&revival.to_entry(1, header));
+    group.store(&forced_recovery.to_entry(1, header));
     assert_eq!(answers(&mut group), [Answer::Vote(vote), Answer::Committed(vec![vote, 1])]);
 }
 
@@ -225,8 +227,9 @@ fn an_inherited_vote_stands_in_for_the_one_that_was_counted_unless_it_came_after
         let header = EntryHeader { time: 100, is_second: true, ..EntryHeader::default() };
         let mut group = Group { header, ..Group::default() };
         group.step(prepare(1, [Op::add("balance", 5, None)]));
-        let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-        group.store(&revival.to_entry(1, EntryHeader { time: 200, ..header }));
+        let forced_recovery =
+            Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+        group.store(&forced_recovery.to_entry(1, EntryHeader { time: 200, ..header }));
         group.step(Step::Resolve(attempt(1), Some(Counted { time, vote: time })));
         assert_eq!(last_result(group.run([Op::add("balance", 0, None)])).value.unwrap(), balance);
     }

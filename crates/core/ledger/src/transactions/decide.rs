@@ -1,10 +1,9 @@
 //! How intents and decisions end. None of this can be refused.
 
 use super::{
-    Answer, Attempt, Counted, Role, Tally, TransactionStore, Verdict,
+    Answer, Attempt, Counted, Role, Tally, TransactionStore, Verdict, forced_recovery,
     locks::Claim,
     records::{Record, Slot},
-    revival,
     standing::{reconciliation, unconfirmed},
 };
 use quillmark_proto::{OpResult, Reply};
@@ -96,7 +95,7 @@ pub(super) fn resolve(
     store: &mut impl TransactionStore,
 ) -> Answer {
     if let (slot, Some(intent)) = Record::find(attempt, tally, store) {
-        let counted = counted.and_then(|it| revival::recount(&intent, it, tally, store));
+        let counted = counted.and_then(|it| forced_recovery::recount(&intent, it, tally, store));
         intent.unlock(tally, store);
         tally.remove(slot, &intent, store);
         // One with another vote came from a late copy of the Prepare, after the first had ended.

@@ -8,11 +8,11 @@
 mod conflicts;
 mod decide;
 mod encoded;
+mod forced_recovery;
 mod locks;
 mod prepare;
 mod queries;
 mod records;
-mod revival;
 mod standing;
 mod step;
 mod store;
@@ -20,10 +20,10 @@ mod vote_summary;
 
 pub(crate) use conflicts::is_held;
 pub use encoded::Encoded;
+pub(crate) use forced_recovery::note_forced_recovery;
 pub use queries::{visit_intents, visit_intents_from};
 pub(crate) use records::Tally;
 pub use records::Unfinished;
-pub(crate) use revival::note_revival;
 pub use standing::{
     CREDIT_LIMIT, Conclusion, Credit, Credited, Demand, Deposit, LATE_LEGS, Mark, OwedLeg, Payee,
     PayerGroups, Payment, PrepareId, RESENT_WITHIN_NANOS, Reconcile, STANDING_TERM_NANOS,

@@ -1,9 +1,10 @@
 //! The steps that only read.
 
 use super::{
-    Answer, Attempt, Orphan, Prepare, Records, Role, Seen, Tally, is_held,
+    Answer, Attempt, Orphan, Prepare, Records, Role, Seen, Tally,
+    forced_recovery::revived_at,
+    is_held,
     records::{Record, attempt_key, decode},
-    revival::revived_at,
     vote_summary::VoteSummary,
 };
 use crate::{LookupResult, OutcomeLookup, Scanner, reply};
@@ -58,7 +59,7 @@ pub(super) fn scan_orphans(
     copy: &impl Records,
 ) -> Answer {
     let (mut orphans, mut next, mut bytes) = (Vec::new(), None, 0);
-    let (mut start, revival) = (attempt_key(from), revived_at(tally, copy));
+    let (mut start, forced_recovery) = (attempt_key(from), revived_at(tally, copy));
     for births in tally.births(through, copy) {
         let (least, born) = births.into_inner();
         start = start.max(attempt_key(Attempt { born: least, ..Attempt::default() }));
@@ -69,7 +70,7 @@ pub(super) fn scan_orphans(
             if bytes > PAGE_BYTES {
                 next = Some(attempt);
             } else if record.own_vote() <= through {
-                let lookups = revival.and_then(|time| record.lookups(time));
+                let lookups = forced_recovery.and_then(|time| record.lookups(time));
                 let (role, mut votes) = (record.prepare.role, record.votes);
                 if record.is_vote_withdrawn && lookups.is_none() {
                     votes.clear();
@@ -84,7 +85,7 @@ pub(super) fn scan_orphans(
         }
         start = start.max(end);
     }
-    match revival {
+    match forced_recovery {
         Some(_) => Answer::Inherited(orphans, next),
         None => Answer::Orphans(orphans.into_iter().map(|it| it.0).collect(), next),
     }
@@ -121,7 +122,7 @@ pub fn visit_intents_from(
 ) -> Option<()> {
     let (summary, mut revived_at, mut is_whole) = (VoteSummary::Intents.key(), None, true);
     scan(&summary, &[&summary[..], &[0]].concat(), &mut |_, value| {
-        revived_at = VoteSummary::revival_in(value);
+        revived_at = VoteSummary::forced_recovery_in(value);
         false
     });
     let start = attempt_key(Attempt { born, ..Attempt::default() });

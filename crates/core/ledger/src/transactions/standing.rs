@@ -72,13 +72,15 @@ pub struct Terms {
     pub expiry: u64,
     /// Whether neither that nor its payers' groups can change any more.
     pub is_sealed: bool,
-    /// Whether the group held it at a revival, and so may have lost some of its payers' groups.
+    /// Whether the group held it at a forced recovery, and so may have lost some of its payers'
+    /// groups.
     pub is_inherited: bool,
     pub credited: Credited,
 }
 
 impl Terms {
-    /// Whether a deposit `through` some time may bring these `credits`. A revival may have lost renewals.
+    /// Whether a deposit `through` some time may bring these `credits`. A forced recovery may have
+    /// lost renewals.
     fn covers(&self, credits: &[Credit<'_>], through: u64) -> bool {
         let last = if self.is_inherited { through } else { through.min(self.expiry) };
         let sum: i128 = credits.iter().map(|it| i128::from(it.amount)).sum();
@@ -235,8 +237,8 @@ pub(super) fn deposit(
     credits.retain(|it| it.time > terms.through);
     store.insist(terms.covers(&credits, deposit.through), "a deposit, or its standing prepare");
     if terms.is_sealed || credits.iter().any(|it| it.is_unconfirmed) {
-        // After a revival, an outcome lookup may have taken the payment for the commit of an
-        // earlier attempt, and made that leg.
+        // After a forced recovery, an outcome lookup may have taken the payment for the commit of
+        // an earlier attempt, and made that leg.
         store.drop_those_made(&prepare.payee.account, &mut credits);
     }
     let account = &prepare.payee.account;
@@ -284,8 +286,13 @@ pub(super) fn list(tally: &Tally, copy: &impl Records) -> Reply {
     Answer::AllStanding(all).at(copy.time())
 }
 
-/// Deposits and renewals may be among the entries that are lost. None was later than the `time` of the revival.
-pub(super) fn note_revival(time: u64, tally: &mut Tally, store: &mut impl TransactionStore) {
+/// Deposits and renewals may be among the entries that are lost. None was later than the `time` of
+/// the forced recovery.
+pub(super) fn note_forced_recovery(
+    time: u64,
+    tally: &mut Tally,
+    store: &mut impl TransactionStore,
+) {
     if tally.standing_from == 0 {
         return;
     }

@@ -155,7 +155,7 @@ pub enum Step {
     },
     /// Asks a node which of these groups may have credits of a sealed prepare, as far as its stored copies show. Nor does this.
     FilterGroups(Terms, Vec<GroupId>),
-    /// Sees to the legs of the transactions that a revival has committed.
+    /// Sees to the legs of the transactions that a forced recovery has committed.
     Reconcile(Reconcile),
 }
 

@@ -6,8 +6,8 @@
 //! something old. Records whose votes are close share a *bucket*, which lasts until the last of
 //! them has ended.
 //!
-//! After the buckets of intents comes the time of a [forced recovery](super::revival), if the group
-//! has had intents ever since.
+//! After the buckets of intents comes the time of a [forced recovery](super::forced_recovery), if
+//! the group has had intents ever since.
 
 use super::{Records, TransactionStore};
 use quillmark_model::section::TRANSACTIONS;
@@ -85,20 +85,20 @@ impl VoteSummary {
     }
 
     /// There must be some record.
-    pub(super) fn note_revival(self, time: u64, store: &mut impl TransactionStore) {
+    pub(super) fn note_forced_recovery(self, time: u64, store: &mut impl TransactionStore) {
         let (old, all) = self.read(store);
         let new = [all.as_flattened(), &time.to_le_bytes()].concat();
         store.replace(&self.key(), old.as_deref(), Some(&new));
     }
 
     /// That time, if it is in the `stored` buckets.
-    pub(super) fn revival_in(stored: &[u8]) -> Option<u64> {
+    pub(super) fn forced_recovery_in(stored: &[u8]) -> Option<u64> {
         stored.as_chunks::<{ size_of::<Stored>() }>().1.try_into().ok().map(u64::from_le_bytes)
     }
 
     fn write(self, old: Option<&[u8]>, all: &[Stored], store: &mut impl TransactionStore) {
-        let revival = old.and_then(VoteSummary::revival_in);
-        let marked = revival.map(|time| [all.as_flattened(), &time.to_le_bytes()].concat());
+        let forced_recovery = old.and_then(VoteSummary::forced_recovery_in);
+        let marked = forced_recovery.map(|time| [all.as_flattened(), &time.to_le_bytes()].concat());
         let new = marked.as_deref().unwrap_or(all.as_flattened());
         store.replace(&self.key(), old, (!all.is_empty()).then_some(new));
     }

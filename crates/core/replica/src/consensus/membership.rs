@@ -38,7 +38,8 @@ pub(super) fn conf_state(membership: &Membership) -> ConfState {
     }
 }
 
-/// The library's changes that lead from `old` to `new`, which is one step of a move, or a revival.
+/// The library's changes that lead from `old` to `new`, which is one step of a move, or a forced
+/// recovery.
 pub(super) fn conf_changes(old: &Membership, new: &Membership) -> Vec<ConfChangeV2> {
     let differences = |old: &Replicas, new: &Replicas, adding| {
         let single = |change_type, replica: &ReplicaId| ConfChangeSingle {

@@ -6,15 +6,16 @@
 mod comparison;
 mod engine;
 mod fast_path;
+mod forced_recovery;
 mod leading;
 mod library;
 mod log;
 mod membership;
 mod quiescence;
-mod revival;
 mod spares;
 mod wire;
 
+pub use forced_recovery::ForcedRecovery;
 pub use log::memory_of;
 pub use membership::is_loadable;
 pub(crate) use quiescence::{Buffers, MAX_LENT_ITEMS};

@@ -18,8 +18,8 @@ pub(crate) use roles::next_reminder;
 pub use work::Spares;
 
 use crate::{
-    Delivery, Revival, Status, Turn, Visit, apply::PREPAID_REPLY_BYTES, consensus::Consensus,
-    writes::Writes,
+    Delivery, ForcedRecovery, Status, Turn, Visit, apply::PREPAID_REPLY_BYTES,
+    consensus::Consensus, writes::Writes,
 };
 use catch_up::follower_snapshots::FollowerSnapshots;
 use catch_up::retention::Retention;
@@ -191,15 +191,15 @@ impl<T> Member<T> {
     }
 
     #[cold]
-    pub(crate) fn revive(&mut self, revival: Revival, turn: &mut Turn<'_, T>) {
+    pub(crate) fn revive(&mut self, forced_recovery: ForcedRecovery, turn: &mut Turn<'_, T>) {
         let times = (write::prune::entry_time(&self.kept.rate_limit, turn), turn.header(1));
-        if self.consensus.revive(revival, times) {
+        if self.consensus.revive(forced_recovery, times) {
             // What it proposed as leader is now committed, but on this disk alone.
             self.work.requests.abandon_in_flight(0, turn);
             self.kept.election = Election::default();
             // The lost members may have used its new term, and so that entry's position.
             let cross_check = self.kept.cross_check.iter_mut();
-            cross_check.for_each(|it| it.forget_reported_hashes_after(revival.last.index));
+            cross_check.for_each(|it| it.forget_reported_hashes_after(forced_recovery.last.index));
         }
     }
 

@@ -10,7 +10,7 @@ use quillmark_model::{
     Body, Condition, CopyId, Data, Envelope, IncarnationId, NodeId, ReportedHash,
 };
 use quillmark_proto::{Op, Request, refusal::Reason, reply::Outcome};
-use quillmark_replica::{Input, Limits, Revival, Role};
+use quillmark_replica::{ForcedRecovery, Input, Limits, Role};
 use std::{mem, time::Duration};
 
 pub(crate) const DONE: &str = "done";
@@ -400,7 +400,10 @@ fn a_survivor_is_not_contradicted_by_the_receipt_of_an_entry_that_was_lost() {
     (group.incarnations[1], group.incarnations[2]) = (None, None);
     group.turn(
         3,
-        Some(Input::Revive(Revival { last: peer_position.last, term: peer_position.term + 1 })),
+        Some(Input::Revive(ForcedRecovery {
+            last: peer_position.last,
+            term: peer_position.term + 1,
+        })),
     );
     assert!(group.status(3).applied > peer_position.last.index);
     assert_eq!(group.proofs, []);

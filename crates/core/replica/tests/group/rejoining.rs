@@ -9,7 +9,7 @@ use crate::{
 use quillmark_ledger::{Adoption, ContentChecksum};
 use quillmark_model::{Body, Condition, Ending, Envelope};
 use quillmark_proto::Op;
-use quillmark_replica::{Input, Revival, Role};
+use quillmark_replica::{ForcedRecovery, Input, Role};
 use std::mem;
 
 #[test]
@@ -17,7 +17,7 @@ fn the_learner_of_a_sole_voter_stores_nothing_on_its_own_word() {
     let mut group = with_a_balance_of_100();
     (group.incarnations[2], group.incarnations[3]) = (None, None);
     let last = group.peer_position_from(1).last;
-    group.turn(1, Some(Input::Revive(Revival { last, term: 9 })));
+    group.turn(1, Some(Input::Revive(ForcedRecovery { last, term: 9 })));
     group.move_away(3);
     let is_up = |node| node == 1 || node == 4;
     let transfers: Vec<_> = (0..3).flat_map(|_| settle(&mut group, is_up)).collect();

@@ -7,7 +7,7 @@
 //! | `Readers` | The credited group's leader | Pauses the holders for strict reads |
 //! | `SilentHolders` | The same | Finds the prepares whose holders have fallen silent |
 //! | `Recovery` | The same | Seals such a prepare, collects its credits and deposits them |
-//! | `Reconciliation` | A revived payer's leader | Completes the payments that only its revival has committed |
+//! | `Reconciliation` | A revived payer's leader | Completes the payments that only its forced recovery has committed |
 //!
 //! No timer bears on safety here either. A prepare may be recovered at any time, by any number of nodes at once.
 

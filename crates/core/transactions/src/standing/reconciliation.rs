@@ -1,4 +1,4 @@
-//! Sees to it that the transactions which a revival has committed get their legs.
+//! Sees to it that the transactions which a forced recovery has committed get their legs.
 //!
 //! The revived group's leader collects them, and takes one leg at a time: it looks for that in its account's
 //! history, and has it made if it is missing. [`Reconcile`] has the rules that make any repetition harmless.
@@ -11,7 +11,7 @@ use quillmark_proto::Reply;
 
 pub(super) struct Reconciliation {
     pub(super) group: GroupId,
-    /// The time of the revival.
+    /// The time of the forced recovery.
     through: u64,
     token: Token,
     /// Those that are yet to be seen to. The last is under way, once all are collected.

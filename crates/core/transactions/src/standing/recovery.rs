@@ -2,7 +2,8 @@
 //!
 //! It seals the prepare, so that its expiry is final. Then it has every group in which the holder may have paid pass
 //! that time, and collects the credits from their histories. The holder's neighbour knows which groups those are.
-//! Failing that it *sweeps* all that the prepare names, or after a revival all that there are.
+//! Failing that it *sweeps* all that the prepare names, or after a forced recovery all that there
+//! are.
 
 use super::{TERM, address_of, group_filter::GroupFilter, owed::Owed};
 use crate::interface::{LATE_AFTER, Token, Turn};

@@ -118,7 +118,8 @@ impl<T> State<T> {
                     self.retire(id, true, context);
                 }
             }
-            // It has ended. Or a revival has lost deposits, which only a recovery can make up for.
+            // It has ended. Or a forced recovery has lost deposits, which only a recovery can make
+            // up for.
             Some(_) => {
                 self.retire(id, false, context);
                 self.forget(id, output);

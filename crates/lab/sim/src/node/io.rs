@@ -10,7 +10,8 @@ use quillmark_control::{Event, FrameFilter, View};
 use quillmark_model::{CopyId, Data, Envelope, GroupId, IncarnationId, Moment, NodeId, Urgency};
 use quillmark_proto::Reply;
 use quillmark_replica::{Applier, Budget, Input, Path, SnapshotOrder, SpoolTask, Task};
-use quillmark_runtime::{Io, Job, Mail, Payments, revival::Log};
+use quillmark_runtime::forced_recovery::Log;
+use quillmark_runtime::{Io, Job, Mail, Payments};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,

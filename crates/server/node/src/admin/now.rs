@@ -4,13 +4,10 @@ use crate::Node;
 use quillmark_ledger::Head;
 use quillmark_model::{Data, Disk, DiskId, LatestObserved, ReplicaId};
 use quillmark_proto::{DiskName, GetHorizonRequest, NodeHorizon, NowReply, ReplicaVoters};
-use quillmark_runtime::{
-    Io,
-    expiry::{Protected, is_hold_taken},
-    revival::Log,
-    time::{self, Leadership},
-    transactions,
-};
+use quillmark_runtime::expiry::{Protected, is_hold_taken};
+use quillmark_runtime::forced_recovery::Log;
+use quillmark_runtime::time::Leadership;
+use quillmark_runtime::{Io, time, transactions};
 use quillmark_time::Purpose;
 use quillmark_transactions::MAX_ASKED_GROUPS;
 use std::sync::atomic::Ordering::SeqCst;

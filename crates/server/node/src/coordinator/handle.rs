@@ -55,7 +55,7 @@ pub(crate) struct Handle {
     shut: RwLock<FxHashSet<GroupId>>,
     /// Spares plain writes that lock.
     is_any_shut: AtomicBool,
-    /// The intents that it has found to be in doubt. Only a revival leaves any.
+    /// The intents that it has found to be in doubt. Only a forced recovery leaves any.
     pub(crate) doubts: Mutex<FxHashSet<(GroupId, Attempt)>>,
 }
 

@@ -167,8 +167,11 @@ fn a_late_credit_waits_for_earlier_prepares_and_is_made_once_unless_its_group_wa
 
     let complete =
         |looked_at| Step::Reconcile(Reconcile::Complete { leg: credit.clone().into(), looked_at });
-    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
-    group.store(&revival.to_entry(1, EntryHeader { time: 900, is_second: true, ..group.header }));
+    let forced_recovery =
+        Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    group.store(
+        &forced_recovery.to_entry(1, EntryHeader { time: 900, is_second: true, ..group.header }),
+    );
     assert_eq!(Answer::of(&group.step(complete(missing.time))), Some(Answer::Absent));
     let looked_at = read(&mut group, &look).time;
     for _ in 0..2 {
@@ -256,10 +259,11 @@ fn a_seal_stops_renewals_and_a_revival_allows_for_those_that_it_has_lost() {
     assert_eq!(terms_in(&group.step(deposit((200, 300), &[], false))).expiry, renewed.expiry);
 
     let mut group = shop();
-    let revival = Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
+    let forced_recovery =
+        Command::Configure(Membership::bootstrap([ReplicaId::new(1, 1)][..].into()));
     let mut header = group.header;
     (header.time, header.is_second) = (900, true);
-    group.store(&revival.to_entry(1, EntryHeader { ..header }));
+    group.store(&forced_recovery.to_entry(1, EntryHeader { ..header }));
     let terms = terms_in(&group.step(deposit((99, 200), &[], false)));
     assert!(terms.is_sealed && terms.is_inherited && terms.expiry == 900 + STANDING_TERM_NANOS);
 }

@@ -61,7 +61,8 @@ pub struct Credit<'a> {
     pub memo: &'a [u8],
     pub payer: &'a [u8],
     pub caller: &'a [u8],
-    /// Whether only a revival may have committed it. Its request may then have been sent again, and been credited for that.
+    /// Whether only a forced recovery may have committed it. Its request may then have been sent
+    /// again, and been credited for that.
     pub is_unconfirmed: bool,
 }
 

@@ -100,12 +100,13 @@ impl OwedLeg {
         })
     }
 
-    /// The request may have been sent again, and have committed in entries that are lost. None of those is later than the `revival`.
-    pub fn lookup(&self, revival: u64) -> OutcomeLookup {
+    /// The request may have been sent again, and have committed in entries that are lost. None of
+    /// those is later than the `forced_recovery`.
+    pub fn lookup(&self, forced_recovery: u64) -> OutcomeLookup {
         OutcomeLookup::new(
             &self.work(Leg::default()),
             self.leg.account.clone(),
-            self.time..=revival,
+            self.time..=forced_recovery,
         )
     }
 
@@ -144,8 +145,8 @@ pub(super) fn complete(
     if made_at.is_some() {
         return answer(Answer::Ended);
     }
-    // A revival of this group raises its abort watermark, and may have brought back a prepare or an
-    // intent that will make the leg.
+    // A forced recovery of this group raises its abort watermark, and may have brought back a
+    // prepare or an intent that will make the leg.
     if tally.abort_watermark > looked_at {
         return answer(Answer::Absent);
     }

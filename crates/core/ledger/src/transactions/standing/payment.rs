@@ -77,8 +77,9 @@ impl Payment {
         (own & 1 == 1 && transact.legs.first()?.writes()).then_some(outbox)
     }
 
-    /// If only a revival commits this entry, the other groups may have undone their intents. So their legs must be
-    /// kept for a reconciliation. If all are credits, they go last in the outbox, where nothing else collects them.
+    /// If only a forced recovery commits this entry, the other groups may have undone their
+    /// intents. So their legs must be kept for a reconciliation. If all are credits, they go last
+    /// in the outbox, where nothing else collects them.
     fn add_voted_credits(&self, outbox: &mut Vec<u8>) {
         for leg in self.voted_legs().filter(|_| self.has_only_credits()) {
             let (key, amount) = Payee::credit_in(leg).expect("it is a credit");

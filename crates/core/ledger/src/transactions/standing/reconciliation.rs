@@ -1,12 +1,13 @@
-//! Finds the missing legs of the transactions that only a revival has committed.
+//! Finds the missing legs of the transactions that only a forced recovery has committed.
 //!
-//! A revival commits a survivor's whole log. An entry at its end may commit a transaction by itself: a payment under
-//! standing prepares, or the vote of a home that is asked last. If that entry had never committed, the other groups
-//! may have ended their prepares and intents without it. The survivor cannot tell, so it *reconciles* all such
-//! transactions: it looks for each leg in its account's history, and has those [made late](super::late_legs) that are missing.
+//! A forced recovery commits a survivor's whole log. An entry at its end may commit a transaction
+//! by itself: a payment under standing prepares, or the vote of a home that is asked last. If that
+//! entry had never committed, the other groups may have ended their prepares and intents without
+//! it. The survivor cannot tell, so it *reconciles* all such transactions: it looks for each leg in
+//! its account's history, and has those [made late](super::late_legs) that are missing.
 //!
 //! Until that is done, the reconciliation stands among the group's prepares. So every leader takes it up, and no cut
-//! after the revival is taken before it.
+//! after the forced recovery is taken before it.
 
 use super::{List, OwedLeg, PrepareId, Terms, key_of, late_legs};
 use crate::{
@@ -40,7 +41,7 @@ pub enum Reconcile {
 }
 
 impl PrepareId {
-    /// Stands for a reconciliation, whose [`Terms::through`] is the time of the revival.
+    /// Stands for a reconciliation, whose [`Terms::through`] is the time of the forced recovery.
     pub const RECONCILIATION: PrepareId = PrepareId(0);
 }
 
@@ -75,7 +76,7 @@ pub(in crate::transactions) fn run(
             return late_legs::complete(&leg, looked_at, tally, store);
         }
         Reconcile::End { through } => {
-            // Another revival may have added to it.
+            // Another forced recovery may have added to it.
             if list.reconciliation.take_if(|it| it.through == through).is_some() {
                 slot.set(None::<&u64>, store);
                 list.write(tally, store);
@@ -110,7 +111,7 @@ pub(in crate::transactions) fn needs(
     tally: &Tally,
     copy: &impl Records,
 ) -> bool {
-    // The revival has raised the bar, so the usual decision costs no read.
+    // The forced recovery has raised the bar, so the usual decision costs no read.
     decision.own_vote() <= tally.abort_watermark && {
         let (after, through) = span(tally, copy);
         (after + 1..=through).contains(&decision.own_vote())

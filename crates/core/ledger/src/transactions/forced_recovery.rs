@@ -1,4 +1,4 @@
-//! What a revival means for a group's intents.
+//! What a forced recovery means for a group's intents.
 //!
 //! Those that it holds then are *inherited*. The entries that ended them may be lost, and other groups may have
 //! forgotten the transaction on the strength of those. So they end by what an [`OutcomeLookup`]
@@ -12,18 +12,22 @@ use crate::OutcomeLookup;
 use bytes::Bytes;
 
 /// The group may have voted on any earlier attempt, or barred it. A second vote would give that a second time.
-pub(crate) fn note_revival(time: u64, tally: &mut Tally, store: &mut impl TransactionStore) {
+pub(crate) fn note_forced_recovery(
+    time: u64,
+    tally: &mut Tally,
+    store: &mut impl TransactionStore,
+) {
     tally.abort_watermark = tally.abort_watermark.max(time);
-    super::standing::note_revival(time, tally, store);
+    super::standing::note_forced_recovery(time, tally, store);
     if tally.oldest_intent().is_some() {
-        VoteSummary::Intents.note_revival(time, store);
+        VoteSummary::Intents.note_forced_recovery(time, store);
     }
 }
 
 /// The time up to which the group's intents are inherited, if any may be.
 pub(super) fn revived_at(tally: &Tally, copy: &impl Records) -> Option<u64> {
     tally.oldest_intent().filter(|&vote| vote <= tally.abort_watermark)?;
-    VoteSummary::revival_in(&copy.get(&VoteSummary::Intents.key())?)
+    VoteSummary::forced_recovery_in(&copy.get(&VoteSummary::Intents.key())?)
 }
 
 /// What a commit means for an intent in a group that may have been revived.

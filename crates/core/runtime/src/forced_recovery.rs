@@ -10,7 +10,7 @@ use quillmark_placement::{DiskState, NodeState};
 use quillmark_proto::{
     DiskName, KnownDisk, ListSurvivorsRequest, ReviveRequest, Survivor, Survivors, Voters,
 };
-use quillmark_replica::{Input, Replica, Revival};
+use quillmark_replica::{ForcedRecovery, Input, Replica};
 use std::collections::BTreeSet;
 
 /// Keeps a reply well under 1 MiB.
@@ -98,7 +98,7 @@ pub fn revive(io: &impl Io, order: ReviveRequest, log_of: impl Fn(GroupId) -> Op
         let is_lost =
             is_in_doubt(view, group, log.as_ref()) && is_stuck(view, group, own, &log?, exists);
         let last = Position { index: last_index, term: last_term };
-        is_lost.then(|| Mail::signal(group, Input::Revive(Revival { last, term })))
+        is_lost.then(|| Mail::signal(group, Input::Revive(ForcedRecovery { last, term })))
     }));
 }
 

@@ -1,10 +1,10 @@
-//! What has become of one group, by its survivors' logs.
+//! Decides what one group needs, from the logs of its surviving replicas.
 
 use quillmark_model::{MapVersion, ReplicaId};
 use quillmark_proto::{Survivor, Voters};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum Decision {
     /// It needs no help.
     Alive,
     /// A member has not been heard about it.
@@ -29,11 +29,11 @@ pub(crate) struct Group<'a> {
 }
 
 impl Group<'_> {
-    pub(crate) fn fate(&self) -> Fate {
+    pub(crate) fn decision(&self) -> Decision {
         let rank =
             |it: &Survivor| (end(it), self.can_lead(it), !it.is_condemned, u64::MAX - it.replica);
         let Some(&best) = self.survivors.iter().max_by_key(|it| rank(it)) else {
-            return Fate::Alive;
+            return Decision::Alive;
         };
         let leaders: Vec<_> = self.survivors.iter().filter(|it| self.can_lead(it)).collect();
         let is_safe = |it: &Survivor| {
@@ -45,18 +45,18 @@ impl Group<'_> {
             && is_safe(best)
             && leaders.iter().all(|it| is_safe(it) && !is_pending(it))
         {
-            return Fate::Alive;
+            return Decision::Alive;
         }
         if self.survivors.iter().flat_map(|it| &it.members).any(|&id| self.find(id).is_none()) {
-            return Fate::Unknown;
+            return Decision::Unknown;
         }
         match leaders[..] {
-            [] if best.last_index == 0 => Fate::BeyondHelp,
-            [] => Fate::Lost(best.replica),
+            [] if best.last_index == 0 => Decision::BeyondHelp,
+            [] => Decision::Lost(best.replica),
             [only] if only.replica == best.replica && is_pending(only) => {
-                Fate::Pending(only.replica)
+                Decision::Pending(only.replica)
             }
-            _ => Fate::Unsettled,
+            _ => Decision::Unsettled,
         }
     }
 
@@ -133,24 +133,24 @@ mod tests {
         Survivor { replica, last_term, last_index, members, committed, ..Survivor::default() }
     }
 
-    fn fate(survivors: &[&Survivor]) -> Fate {
-        Group { survivors, newest_map: 1, may_have_later_maps: true }.fate()
+    fn decision(survivors: &[&Survivor]) -> Decision {
+        Group { survivors, newest_map: 1, may_have_later_maps: true }.decision()
     }
 
     #[test]
     fn the_best_log_goes_on_unless_it_still_has_a_majority() {
         let (longer, later) = (survivor(1, (2, 50), &[1, 3, 4]), survivor(2, (3, 40), &[2, 3, 4]));
-        assert_eq!(fate(&[&longer, &later]), Fate::Lost(2));
-        assert_eq!(fate(&[&longer, &survivor(2, (3, 40), &[1, 2, 4])]), Fate::Alive);
+        assert_eq!(decision(&[&longer, &later]), Decision::Lost(2));
+        assert_eq!(decision(&[&longer, &survivor(2, (3, 40), &[1, 2, 4])]), Decision::Alive);
         let empty = |replica| Survivor { committed: None, ..survivor(replica, (0, 0), &[]) };
-        assert_eq!(fate(&[&empty(1), &empty(2)]), Fate::BeyondHelp);
+        assert_eq!(decision(&[&empty(1), &empty(2)]), Decision::BeyondHelp);
     }
 
     #[test]
     fn of_two_equal_logs_the_one_whose_copy_is_not_condemned_goes_on() {
         let condemned = Survivor { is_condemned: true, ..survivor(1, (2, 50), &[1, 3, 4]) };
-        assert_eq!(fate(&[&condemned, &survivor(2, (2, 50), &[1, 3, 4])]), Fate::Lost(2));
-        assert_eq!(fate(&[&condemned, &survivor(2, (2, 49), &[1, 3, 4])]), Fate::Lost(1));
+        assert_eq!(decision(&[&condemned, &survivor(2, (2, 50), &[1, 3, 4])]), Decision::Lost(2));
+        assert_eq!(decision(&[&condemned, &survivor(2, (2, 49), &[1, 3, 4])]), Decision::Lost(1));
     }
 
     #[test]
@@ -163,21 +163,21 @@ mod tests {
         };
         let other =
             |end, epoch| Survivor { committed_epoch: Some(epoch), ..survivor(2, end, &[1, 2, 3]) };
-        assert_eq!(fate(&[&returning, &other((3, 4), 1)]), Fate::Lost(1));
-        assert_eq!(fate(&[&returning, &other((5, 14), 9)]), Fate::Alive);
+        assert_eq!(decision(&[&returning, &other((3, 4), 1)]), Decision::Lost(1));
+        assert_eq!(decision(&[&returning, &other((5, 14), 9)]), Decision::Alive);
     }
 
     #[test]
     fn nothing_is_revived_until_every_living_member_has_been_heard() {
-        assert_eq!(fate(&[&survivor(1, (2, 50), &[1, 3, 4])]), Fate::Unknown);
+        assert_eq!(decision(&[&survivor(1, (2, 50), &[1, 3, 4])]), Decision::Unknown);
     }
 
     #[test]
     fn a_group_that_can_still_elect_is_neither_revived_nor_called_alive_on_its_way_to_a_loss() {
         let latest = voters(&[2, 3, 4], &[1, 2, 3]);
         let joining = |id| Survivor { latest: latest.clone(), ..survivor(id, (2, 9), &[1, 2, 3]) };
-        assert_eq!(fate(&[&joining(1), &joining(2)]), Fate::Unsettled);
+        assert_eq!(decision(&[&joining(1), &joining(2)]), Decision::Unsettled);
         let joined = |id| Survivor { committed: latest.clone(), ..survivor(id, (3, 10), &[]) };
-        assert_eq!(fate(&[&joined(1), &joined(2)]), Fate::Lost(1));
+        assert_eq!(decision(&[&joined(1), &joined(2)]), Decision::Lost(1));
     }
 }

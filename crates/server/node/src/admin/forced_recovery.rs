@@ -5,8 +5,9 @@ use prost::Message;
 use quillmark_ledger::{Head, Scanner, preview, visit_intents};
 use quillmark_model::{Applied, Data, GroupId, METADATA_GROUP};
 use quillmark_proto::{ListSurvivorsRequest, ReviveRequest, Survivor, Survivors};
-use quillmark_replica::Revival;
-use quillmark_runtime::revival::{self, Log};
+use quillmark_replica::ForcedRecovery;
+use quillmark_runtime::forced_recovery;
+use quillmark_runtime::forced_recovery::Log;
 use std::{
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -19,7 +20,7 @@ const INTENTS_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Survivors> {
     let mut room = request.with_intents.then_some(INTENTS_BYTES);
-    let list = || revival::survivors(node, request, |it| log_of(node, it));
+    let list = || forced_recovery::survivors(node, request, |it| log_of(node, it));
     let mut page = node.loaded.load(Relaxed).then(list)??;
     let (began, found) = (Instant::now(), std::mem::take(&mut page.survivors));
     for mut survivor in found {
@@ -34,7 +35,8 @@ pub(crate) fn survivors(node: &Node, request: ListSurvivorsRequest) -> Option<Su
     Some(page)
 }
 
-/// Adds those that a revival would inherit, and the payments that it would make, since it commits the whole log. Returns how much of `room` is left.
+/// Adds those that a forced recovery would inherit, and the payments that it would make, since it
+/// commits the whole log. Returns how much of `room` is left.
 fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
     let group = survivor.group;
     let is_clear = |it: Applied| {
@@ -72,7 +74,7 @@ fn add_intents(node: &Node, survivor: &mut Survivor, mut room: usize) -> usize {
 }
 
 pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status> {
-    if order.survivors.iter().any(|survivor| survivor.term > Revival::MAX_TERM) {
+    if order.survivors.iter().any(|survivor| survivor.term > ForcedRecovery::MAX_TERM) {
         return Err(Status::invalid_argument("a term may be at most 2^60"));
     }
     if order.cursors_ended_in == 0 && !order.survivors.is_empty() {
@@ -83,7 +85,7 @@ pub(crate) fn revive(node: &Node, mut order: ReviveRequest) -> Result<(), Status
     }
     order.without_metadata &= node.state.marks().holds_quarantined(METADATA_GROUP);
     if node.loaded.load(Relaxed) {
-        revival::revive(node, order, |group| log_of(node, group));
+        forced_recovery::revive(node, order, |group| log_of(node, group));
     }
     Ok(())
 }

@@ -1,10 +1,23 @@
 //! The one step outside Raft: a survivor makes itself the only voter, on an operator's word.
 
 use super::{Consensus, wire::to_raft_entry};
-use crate::Revival;
 use quillmark_ledger::{Batch, Command, EntryHeader, Reconcile, Step};
-use quillmark_model::{Membership, Replicas};
+use quillmark_model::{Membership, Position, Replicas};
 use quillmark_proto::Request;
+
+/// Makes a replica the only voter of its group. Its log must be the best of all the survivors'.
+#[derive(Debug, Clone, Copy)]
+pub struct ForcedRecovery {
+    /// Where its log ended when they were compared.
+    pub last: Position,
+    /// Later than any survivor's term.
+    pub term: u64,
+}
+
+impl ForcedRecovery {
+    /// Beyond any term that elections can reach, and far below those that peers refuse to hear.
+    pub const MAX_TERM: u64 = 1 << 60;
+}
 
 impl Consensus {
     /// Commits the whole log, and after it a membership of this replica alone. It does nothing if the
@@ -12,10 +25,10 @@ impl Consensus {
     /// whether it was done. The times are those for an entry of one write.
     pub(crate) fn revive(
         &mut self,
-        Revival { last, term }: Revival,
+        ForcedRecovery { last, term }: ForcedRecovery,
         (unix_micros, header): (u64, EntryHeader),
     ) -> bool {
-        let is_new_term = self.term() < term && term <= Revival::MAX_TERM;
+        let is_new_term = self.term() < term && term <= ForcedRecovery::MAX_TERM;
         if self.last() != last || !is_new_term || self.has_unwritten() {
             return false;
         }
