@@ -46,47 +46,47 @@ A preloaded library shifts each node's wall clock, and routing rules in a networ
 
 ## The promises
 
-The counts are of comparisons. The first run had the release build of 38db32a7.
+The counts are of comparisons. Every promise held in both runs. The first had the release build of 38db32a7, and the second a `quick` build of a2505326.
 
-| Promise | How it was checked | First run |
+| Promise | How it was checked | First run | Second run |
+|---|---|---|---|
+| An acknowledged write is durable, also with an old or empty disk | It is in the final history, at the time in its reply. | 2,551,970 | 2,302,322 |
+| A transaction is all or nothing | Its changes are in just its accounts, with one time. The history holds nothing that was not sent. | 5,132,992 | 4,635,132 |
+| A resent write runs at most once | No account has it twice, and all answered copies have one outcome. | 3,055,663 | 2,816,996 |
+| A refusal or an abort has no effect | Such a write is in no history. If another copy ran, the checks of order count only from when that was sent. | 1,095,619 | 1,034,087 |
+| Writes replay in the order of their times | A model of an account runs them. It must explain each running balance, each read and each abort. | 10,214,029 | 9,080,393 |
+| Requests are strictly serializable | The graph of conflicts and real time has no cycle, and conflicting writes differ in time. | 2,859,618 | 2,558,651 |
+| Versions order a group's plain requests | They never fall in real time, and no two writes share one. | 506,913 | 522,285 |
+| Rules bind every write | In that replay no write passes a floor, a freeze or a currency, and each decline has its reason. | 6,795,837 | 5,948,079 |
+| Holds reserve money | No debit spends what is held. No capture exceeds its hold, follows its end, or follows a write or a `Now` that had reached the expiry. | 192,050 | 164,451 |
+| A time from `Now` is past | It covers every write that was shown before the call, and every write that is sent later exceeds it. | 2,582,911 | 2,332,567 |
+| A statement is final | It equals the final history up to its time, which covers all that was acknowledged before. | 43,510 | 37,809 |
+| Sums, exports and backups are cuts | Each equals the history at its time, and is not stale. Each currency sums to zero. | 622 | 490 |
+| The feed has no gap | Each change is the history's, in its account's order, and comes before a watermark passes it. | 6,120,676 | 5,503,685 |
+| A date is within 3 s | It is compared with the true times of sending and of the reply. | 2,421,610 | 2,149,716 |
+| A late request is not started | A write never ran if it was sent, or its node resumed, over 10 ms after its deadline. With a few clocks wrong that is 1.5 s. Plain writes' dates are compared with their deadlines too. | 86,138 | 65,819 |
+| A removal is final | That replica never shows a role again, even on a disk from before the move. | 152,046 | 127,432 |
+| No node exits unasked | The processes are watched, and every reply must match a request. | 8 clusters | 8 clusters |
+
+| What it covered | First run | Second run |
 |---|---|---|
-| An acknowledged write is durable, also with an old or empty disk | It is in the final history, at the time in its reply. | 2,551,970 |
-| A transaction is all or nothing | Its changes are in just its accounts, with one time. The history holds nothing that was not sent. | 5,132,992 |
-| A resent write runs at most once | No account has it twice, and all answered copies have one outcome. | 3,055,663 |
-| A refusal or an abort has no effect | Such a write is in no history. If another copy ran, the checks of order count only from when that was sent. | 1,095,619 |
-| Writes replay in the order of their times | A model of an account runs them. It must explain each running balance, each read and each abort. | 10,214,029 |
-| Requests are strictly serializable | The graph of conflicts and real time has no cycle, and conflicting writes differ in time. | 2,859,618 |
-| Versions order a group's plain requests | They never fall in real time, and no two writes share one. | 506,913 |
-| Rules bind every write | In that replay no write passes a floor, a freeze or a currency, and each decline has its reason. | 6,795,837 |
-| Holds reserve money | No debit spends what is held. No capture exceeds its hold, follows its end, or follows a write or a `Now` that had reached the expiry. | 192,050 |
-| A time from `Now` is past | It covers every write that was shown before the call, and every write that is sent later exceeds it. | 2,582,911 |
-| A statement is final | It equals the final history up to its time, which covers all that was acknowledged before. | 43,510 |
-| Sums, exports and backups are cuts | Each equals the history at its time, and is not stale. Each currency sums to zero. | 622 |
-| The feed has no gap | Each change is the history's, in its account's order, and comes before a watermark passes it. | 6,120,676 |
-| A date is within 3 s | It is compared with the true times of sending and of the reply. | 2,421,610 |
-| A late request is not started | A write never ran if it was sent, or its node resumed, over 10 ms after its deadline. With a few clocks wrong that is 1.5 s. Plain writes' dates are compared with their deadlines too. | 86,138 |
-| A removal is final | That replica never shows a role again, even on a disk from before the move. | 152,046 |
-| No node exits unasked | The processes are watched, and every reply must match a request. | 8 clusters |
-
-| What it covered | First run |
-|---|---|
-| Writes sent, and acknowledged | 3,742,782 and 2,551,970 |
-| Payments on the fast path, and recoveries of standing prepares | 926,250 and 725 |
-| Writes left as `BUSY` | 344,993 |
-| Writes that the Rust client answered, and refused | 196,659 and 159,269 |
-| Unknown outcomes that ran, and that did not | 14,526 and 80,667 |
-| Holds, captures and voids that ran | 19,337, 6,172 and 3,467 |
-| Declined for an expired hold, and for a frozen account | 17,836 and 31,216 |
-| Faults, and those that began with the fast path in use | 153 and 147 |
-| Processes in which the load opened lanes | 109 |
-| The worst date | 0.73 s off |
-| The latest start, with a few clocks wrong | 0.2 s late |
+| Writes sent, and acknowledged | 3,742,782 and 2,551,970 | 3,450,466 and 2,302,322 |
+| Payments on the fast path, and recoveries of standing prepares | 926,250 and 725 | 660,900 and 575 |
+| Writes left as `BUSY` | 344,993 | 399,178 |
+| Writes that the Rust client answered, and refused | 196,659 and 159,269 | 205,907 and 89,139 |
+| Unknown outcomes that ran, and that did not | 14,526 and 80,667 | 15,244 and 98,813 |
+| Holds, captures and voids that ran | 19,337, 6,172 and 3,467 | 16,543, 4,318 and 2,919 |
+| Declined for an expired hold, and for a frozen account | 17,836 and 31,216 | 15,529 and 22,761 |
+| Faults, and those that began with the fast path in use | 153 and 147 | 146 and 138 |
+| Processes in which the load opened lanes | 109 | 107 |
+| The worst date | 0.73 s off | 0.93 s off |
+| The latest start, with a few clocks wrong | 0.2 s late | 0.2 s late |
 
 Fourteen earlier clusters, recorded while the check was being written, had another 2,171,634 acknowledged writes, and broke nothing.
 
 ## The check can fail
 
-- Each run plants 24 lies in a true record, one at a time, such as a lost credit, a stale read, a `BUSY` payment that ran, and a capture after its expiry. There is one for every promise, and each must be caught under that very promise. All were.
+- Each run plants 24 lies in a true record, one at a time, such as a lost credit, a stale read, a `BUSY` payment that ran, and a capture after its expiry. There is one for every promise, and each must be caught under that very promise. All were. The first run's record had no place for one of them, so that lie was changed and all were planted again.
 - With `--faults all_disks_go_back`, real nodes lose 3 s of writes. The check reported 2,086 lost writes, and twelve of the 17 promises as broken.
 
 ## What else it saw
