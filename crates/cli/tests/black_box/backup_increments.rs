@@ -2,7 +2,7 @@
 
 use crate::backup::{S3, export, files, replace};
 use crate::backup_faults::{Running, id_in, verify};
-use crate::harness::{Cluster, UNTHROTTLED, run, scratch};
+use crate::harness::{Cluster, FsyncFault, UNTHROTTLED, run, scratch};
 use futures::future::try_join_all;
 use quillmark_client::Op;
 use std::{fs, ops::Range, path::Path};
@@ -185,4 +185,22 @@ async fn a_backup_is_whole_though_the_one_before_it_was_killed_or_is_damaged() {
     let cluster = replace(cluster, 3, 2).await;
     cluster.shell(&format!("restore --no-wait {}", path.display())).await.succeeds();
     assert_eq!(export(&cluster).await, expected);
+}
+
+#[tokio::test]
+async fn the_command_finds_the_new_records_of_a_node_that_cannot_write_to_the_location() {
+    let (fault, directory) = (FsyncFault::new("vanish", "/parts/").await, scratch());
+    let launch = Cluster::launch(3, |it| {
+        (it.groups, it.node_environment) = (2, fault.environment.clone());
+    });
+    let (cluster, path) = (launch.await, directory.path());
+    let mut sizes = Vec::new();
+    for numbers in [0..1_000, 1_000..1_040] {
+        post(&cluster, numbers).await;
+        let said = cluster.shell(&format!("backup {}", path.display())).await;
+        assert!(format!("{said:?}").contains("by way of this command"), "{said:?}");
+        sizes.push(bytes_in(&path.join(id_in(&said.succeeds()))));
+    }
+    assert!(sizes[1] < sizes[0] / 5, "{sizes:?}");
+    assert!(verify(path).await.contains("intact: 1060 keys"));
 }
