@@ -3,8 +3,10 @@
 use crate::{
     backup::{export, replace},
     feed::now,
-    formats::{SAMPLES, exported_from, start_on_sample, unpack},
-    harness::{Cluster, GROUPS, Load, run},
+    feed_command::into_file,
+    formats::{SAMPLES, exported_from, start_on_sample, stopped_on_sample, unpack},
+    harness::{Cluster, GROUPS, Load, run, until},
+    migration::crash_during_starts,
     scrub::{await_all_alike, holders, total},
     transactions::post,
 };
@@ -14,6 +16,7 @@ use std::{collections::BTreeSet, fs};
 /// The names of the exports of each release's ledger.
 const OF_0_3_0: &str = "disks-10-killed";
 const OF_0_3_1: &str = "disks-0.3.1";
+const MOVING: &str = "disks-0.3.1-moving";
 
 /// But for the accounts that were written to after the sample's last backup.
 async fn assert_holds(cluster: &Cluster, ledger: &str) {
@@ -95,6 +98,59 @@ async fn disks_of_0_3_1_that_were_killed_with_payments_undecided_open_whole() {
     // The log now holds entries of both releases.
     cluster.restart_all().await;
     assert_holds(&cluster, OF_0_3_1).await;
+}
+
+#[tokio::test]
+async fn the_moves_the_keys_and_a_cursor_of_0_3_1_go_on() {
+    let cluster = start_on_sample(MOVING, &[]).await;
+    for group in (0..=20).filter(|&it| it != 10) {
+        assert!(!holders(&cluster, group).await.contains(&1), "group {group}");
+    }
+
+    // Each payer sends its last acknowledged payment again, and the one that was under way twice.
+    let mut payments = 0;
+    for line in fs::read_to_string(format!("{SAMPLES}/{MOVING}.acknowledged")).unwrap().lines() {
+        let (payer, paid) = line.split_once(' ').unwrap();
+        let count = paid.parse::<usize>().unwrap() / 3;
+        for order in [count - 1, count, count] {
+            let terms = "busy-shop 2 --fee busy-fees 1 --no-floor";
+            cluster.shell(&format!("transfer {payer} {terms} --key order-{order}")).await.succeeds();
+        }
+        let balance = cluster.shell(&format!("get {payer} balance")).await.succeeds();
+        assert_eq!(balance, format!("-{}\n", 3 * (count + 1)), "{payer}");
+        payments += count + 1;
+    }
+
+    // The cursor is from just before the first of those payments.
+    let (cursor, through) = (cluster.path("cursor"), now(&cluster).await);
+    fs::copy(format!("{SAMPLES}/{MOVING}.cursor"), &cursor).unwrap();
+    let line = format!("changes --cursor-file {} --through {through}", cursor.display());
+    let changes = into_file(&cluster, &line).await.succeeds();
+    assert_eq!(BTreeSet::from_iter(changes.lines()).len(), 3 * payments);
+}
+
+/// The first kills meet the directory's new format, the cluster's new version and its first clock.
+#[tokio::test]
+async fn crashes_throughout_the_upgrade_from_0_3_1_lose_nothing() {
+    let mut cluster = stopped_on_sample(MOVING, &["--scrub-every=0s"]).await;
+    crash_during_starts(&mut cluster).await;
+    // The scrubber now has the imported balances moved to where they stay in memory.
+    cluster.nodes.set_node_arguments(vec!["--scrub-every=5s".into()]);
+    cluster.restart_all().await;
+    until("that begins", async || total(&cluster, "balance_promotions_total").await > 0).await;
+    cluster.restart_all().await;
+    cluster.shell("cluster wait").await.succeeds();
+    cluster.reconnect().await;
+
+    for number in 0..300 {
+        let balance = cluster.client.get(format!("busy-imported-{number}"), "balance").await;
+        assert_eq!(balance.unwrap(), Some(number.to_string().into()));
+    }
+    let imported: i64 = (0..300).sum();
+    cluster.shell(&format!("add busy-bank balance -{imported}")).await.succeeds();
+    assert_holds(&cluster, OF_0_3_1).await;
+    assert_payments_ended(&cluster, MOVING, 3).await;
+    assert_copies_agree(&cluster).await;
 }
 
 /// Their logs hold entries of cluster versions 9 and 10, and the edit of the map that raised the version.

@@ -148,9 +148,18 @@ async fn crashes_throughout_the_migration_let_no_damaged_copy_win() {
     migrate_through_crashes("disks-8-damaged").await;
 }
 
-/// Each start gets about half as far again as the last, from opening the directory to adoption.
 async fn migrate_through_crashes(sample: &str) {
     let mut cluster = stopped_on_sample(sample, &FLAGS).await;
+    crash_during_starts(&mut cluster).await;
+    await_adoption(&cluster).await;
+    cluster.reconnect().await;
+    Load::everywhere(&cluster).finish().await;
+    assert_holds(&cluster, sample).await;
+    await_alike_everywhere(&cluster).await;
+}
+
+/// Each start gets about half as far again as the last, from opening the directory to serving. The last one lasts.
+pub(crate) async fn crash_during_starts(cluster: &mut Cluster) {
     for round in 0..14 {
         for node in cluster.nodes.ids() {
             if cluster.nodes.pid(node).is_none() {
@@ -169,11 +178,6 @@ async fn migrate_through_crashes(sample: &str) {
         }
     }
     cluster.restart_all().await;
-    await_adoption(&cluster).await;
-    cluster.reconnect().await;
-    Load::everywhere(&cluster).finish().await;
-    assert_holds(&cluster, sample).await;
-    await_alike_everywhere(&cluster).await;
 }
 
 /// All that an operator might do after an upgrade, starting with writes before any group is adopted.
