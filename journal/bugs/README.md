@@ -586,3 +586,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 791 | [Expired history could stay on the disk until the next expiry](791-thinning-misses-a-merged-file.md) | likely fixed | None of its own | More rounds of reading |
 | 792 | [A damaged learner of the metadata group was once not seen to get another copy](792-learner-test-timed-out.md) | fixed, in the test | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | None |
 | 920 | [Dates went wrong when most nodes restarted during a jump of the clocks](920-dates-after-most-members-restart.md) | promise corrected | None | None |
+| 910 | [The `init` of 0.3 could not bootstrap nodes of 0.4](910-old-init-is-refused.md) | fixed | `an_init_that_names_no_number_of_replicas_means_three` | None |

@@ -1,7 +1,7 @@
 //! A cluster is bootstrapped by `quillmark init`, and in no other way.
 
-use crate::harness::{Cluster, GROUPS, Output, QUILLMARK, quillmark, run, scratch, until};
-use quillmark_client::NodeConnection;
+use crate::harness::{Cluster, GROUPS, Output, QUILLMARK, TIMEOUT, quillmark, run, scratch, until};
+use quillmark_client::{Init, InitError, NodeConnection};
 use quillmark_config::ClusterFile;
 use quillmark_launcher::{LocalCluster, Options};
 use std::{fs, path::Path};
@@ -36,6 +36,24 @@ async fn init_waits_for_every_node_and_bootstraps_once() {
 
     nodes.kill(1).await.unwrap();
     with_file("init", &file).await.fails_with("already belongs");
+}
+
+/// No client of 0.3 names one.
+#[tokio::test]
+async fn an_init_that_names_no_number_of_replicas_means_three() {
+    let directory = scratch();
+    let options = Options::new(QUILLMARK, directory.path(), 3, GROUPS);
+    let nodes = LocalCluster::start(options).await.unwrap();
+    let init = |replicas| Init {
+        groups: GROUPS,
+        replicas,
+        nodes: nodes.ids().into_iter().zip(nodes.client_addresses()).collect(),
+        witnesses: Vec::new(),
+        tls: None,
+        timeout: TIMEOUT,
+    };
+    assert!(matches!(init(5).run().await, Err(InitError::Refused { .. })));
+    init(0).run().await.unwrap();
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use super::status::node_status;
 use crate::Node;
+use quillmark_config::DEFAULT_REPLICAS;
 use quillmark_control::Event;
 use quillmark_model::ClusterId;
 use quillmark_proto::{InitReply, InitRequest};
@@ -20,7 +21,8 @@ pub(crate) fn answer(node: &Node, request: &InitRequest) -> Result<InitReply, St
             "its cluster.toml has other groups or nodes; make the files agree, and restart it",
         ));
     }
-    if file.witnesses() != request.witnesses || file.replicas != request.replicas as usize {
+    let replicas = if request.replicas == 0 { DEFAULT_REPLICAS } else { request.replicas as usize };
+    if file.witnesses() != request.witnesses || file.replicas != replicas {
         return Err(Status::failed_precondition(
             "its cluster.toml has other witnesses or `replicas`; make the files agree, and restart it",
         ));
