@@ -31,6 +31,7 @@ Each cell has the quiet p99 in ms, of the first 5 s after the event and of the n
 
 **So the targets are met for a first failure, and missed for every return.** The later fixes have not been timed on a quiet machine, and nor has the build before these changes.
 On a crowded one, that build took 12.6 s to fail over where the first with permits took 2.1.
+[The check of the upgrade](../checks/upgrade-0.4.md#payments-after-a-restart-of-all-nodes) later traced the restart of all nodes.
 
 ## Smaller runs, on a crowded machine
 
