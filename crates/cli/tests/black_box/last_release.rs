@@ -114,7 +114,10 @@ async fn the_moves_the_keys_and_a_cursor_of_0_3_1_go_on() {
         let count = paid.parse::<usize>().unwrap() / 3;
         for order in [count - 1, count, count] {
             let terms = "busy-shop 2 --fee busy-fees 1 --no-floor";
-            cluster.shell(&format!("transfer {payer} {terms} --key order-{order}")).await.succeeds();
+            cluster
+                .shell(&format!("transfer {payer} {terms} --key order-{order}"))
+                .await
+                .succeeds();
         }
         let balance = cluster.shell(&format!("get {payer} balance")).await.succeeds();
         assert_eq!(balance, format!("-{}\n", 3 * (count + 1)), "{payer}");
