@@ -212,6 +212,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 332. [Moves in blocks](332-moves-in-blocks.md). On a fragmented map a move takes its neighbours along, since spans cannot merge afterwards.
 333. [The feed's memory](333-the-feeds-memory.md). Room is set aside for a stream of the whole feed, and a node's bulletin follows its own groups.
 358. [Standard words in replication](358-standard-words-in-replication.md). The old and new names in replication, membership and networking.
+359. [Standard words in storage and transactions](359-standard-words-in-storage-and-transactions.md). The old and new names in storage, time, transactions, the feed and backups.
 260. [Late credits after a revival](260-late-credits.md). A revived group has the missing credits made for the payments that only it has committed.
 
 ## Checks
