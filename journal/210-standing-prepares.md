@@ -9,7 +9,7 @@ on a transaction manager's one thread. A plain write costs 1, 6 and none. Paymen
 
 It is two-phase commit with escrow, but that a busy account votes once, in advance, for all of one node's credits to it. That vote is a *standing prepare*.
 The payer's group is then the only participant left, so its one entry commits the payment. Its change in history serves as a transactional outbox, and the credits follow in batches.
-[The internals](../docs/internals/transactions.md#standing-prepares) give the steps.
+[The internals](../docs/internals/payments.md#standing-prepares) give the steps.
 
 A plain outbox would break four promises. Each is kept by something that ordinary transactions already had.
 

@@ -11,7 +11,7 @@ The cure had to cost a plain write under 2%, keep a payment on [the short way](2
 ## The decision
 
 Rules and holds are reserved keys of their account, which only new operations write. Constraints are checked at a leg's vote, as a database checks them before it prepares.
-Holds expire lazily, as entries of a cache do. [The internals](../docs/internals/transactions.md#rules-and-holds) describe both.
+Holds expire lazily, as entries of a cache do. [The internals](../docs/internals/payments.md#rules-and-holds) describe both.
 
 ## The options
 

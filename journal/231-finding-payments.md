@@ -8,7 +8,7 @@ A merchant's line said that three accounts had changed, and named none. Nothing 
 ## The decision
 
 A statement can select the changes that wrote one key. Each change keeps its caller and its transaction's first account, and that account's change lists the legs.
-[The internals](../docs/internals/transactions.md#finding-a-payment) describe both.
+[The internals](../docs/internals/payments.md#finding-a-payment) describe both.
 
 ## The options
 

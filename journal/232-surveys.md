@@ -11,7 +11,7 @@ A listing read each group through its leader, empty or not. Neither cost had any
 ## The decision
 
 The nodes *survey* 2,048 groups in one call, and answer only for those that hold something. It is an optimistic read, which the sums in each head validate.
-[The internals](../docs/internals/transactions.md#surveys) describe it. What it cannot vouch for goes the old way, so it has no waits, retries or repairs of its own.
+[The internals](../docs/internals/history.md#surveys) describe it. What it cannot vouch for goes the old way, so it has no waits, retries or repairs of its own.
 
 ## The options
 

@@ -22,7 +22,7 @@ They were judged by reading, and only the last was built.
 
 It is forward recovery, as in a saga. The survivor adds one entry to its log as it is revived, if the log ends in payments that it does not know to have committed.
 That entry begins a *reconciliation*, which is stored among the group's standing prepares. So every later leader takes it up, and no cut after the revival is taken before it has ended.
-[The internals](../docs/internals/transactions.md#standing-prepares) give the steps.
+[The internals](../docs/internals/payments.md#standing-prepares) give the steps.
 
 Three rules keep a credit from being made twice.
 

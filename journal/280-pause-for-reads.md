@@ -24,7 +24,7 @@ These were all judged by reading.
 
 ## The decision
 
-[The internals](../docs/internals/transactions.md#standing-prepares) give the steps. Three things keep it small.
+[The internals](../docs/internals/payments.md#standing-prepares) give the steps. Three things keep it small.
 
 - **The ledger checks everything.** A holder deposits the mark only if it has stayed paused since its report, and the read needs that mark from every prepare of the account. So no timer, lost message or change of leader bears on the answer.
 - **Other writes void the read.** The group's version, less its prepares' credits, must be what it was before the pause, and there must be no intent. That is coarser than needed, since a write to another account of the group counts too.
