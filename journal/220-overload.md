@@ -8,7 +8,7 @@ With every read slowed by 2 ms, 12,000 cold overwrites a second were served at 3
 
 ## The design
 
-[Scheduling](../docs/internals/scheduling.md#overload) describes it. The idea of a standing delay is CoDel's, and the delay is estimated as in PIE.
+[The manual](../docs/internals/overload.md#admission-control) describes it. The idea of a standing delay is CoDel's, and the delay is estimated as in PIE.
 CockroachDB paces leaders by their followers with tokens on each stream. Here the followers' delay rides on heartbeats, and costs a write nothing.
 The client's queue is adaptive LIFO, and its retry budget is a token bucket, as in gRPC. An empty budget slows retries and does not end them, since the clients promise to wait out `BUSY`.
 
