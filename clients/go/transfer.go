@@ -99,8 +99,30 @@ func (c *Client) Transfer(ctx context.Context, t Transfer) (Paid, error) {
 			return Paid{}, &KeyReusedError{Terms: earlier.Data}
 		}
 		paid.Time = first.Time
+	} else if differs, err := c.namesAnotherCurrency(ctx, legs); err != nil {
+		return Paid{}, err
+	} else if differs {
+		return Paid{}, &KeyReusedError{Terms: earlier.Data}
 	}
 	return paid, nil
+}
+
+// namesAnotherCurrency says whether any leg's account keeps another currency than it names.
+// That never changes, so no earlier transfer named it.
+func (c *Client) namesAnotherCurrency(ctx context.Context, legs []Leg) (bool, error) {
+	for _, leg := range legs {
+		if leg.Currency == "" {
+			continue
+		}
+		rules, err := c.Get(ctx, leg.Account, "quillmark/rules")
+		if err != nil {
+			return false, err
+		}
+		if rules.Exists && !strings.HasPrefix(rules.Data, leg.Currency+" ") {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // differInCurrency compares what the stored terms lack. A transfer may name no currency, as before there were rules.

@@ -8,6 +8,7 @@ from .history import Change, Pages
 from .ops import Data, Send
 
 BALANCE = b"balance"
+RULES = b"quillmark/rules"
 # The payer keeps each idempotency key under this, with the terms of its transfer.
 KEYS = b"payment/"
 KEY_BYTES = 256 - len(KEYS)
@@ -98,7 +99,12 @@ class Transfer:
             terms = await self._earlier_terms(aborted, send)
             if terms == self._terms:
                 first = await self._earlier_change(send)
-                if not first or not self._differs_in_currency(first):
+                differs = (
+                    self._differs_in_currency(first)
+                    if first
+                    else await self._names_another_currency(send)
+                )
+                if not differs:
                     return Paid(None, first.time if first else None)
             if terms is not None:
                 raise errors.KeyReused("MISMATCH", 0, terms, 0) from None
@@ -121,6 +127,16 @@ class Transfer:
         return any(
             it.currency and named.get(it.account, "") not in ("", it.currency) for it in first.legs
         )
+
+    async def _names_another_currency(self, send: Send) -> bool:
+        """An account's currency never changes, so no earlier transfer can have named another."""
+        for leg in self._request.ops[0].transact.legs:
+            if leg.currency:
+                reply = await send(arguments.request(leg.account, [ops.get(RULES)]))
+                rules = ops.Committed.of(reply).results[0].value
+                if rules is not None and rules.split(b" ")[0] != leg.currency.encode():
+                    return True
+        return False
 
     async def _earlier_terms(self, aborted: errors.Aborted, send: Send) -> bytes | None:
         if aborted.leg == 0:

@@ -7,6 +7,7 @@ import * as ops from "./ops.js";
 import { type Leg, leg, runOne, type Send, transaction } from "./requests.js";
 
 const BALANCE = "balance";
+const RULES = "quillmark/rules";
 /** The payer keeps each idempotency key under this, with the terms of its transfer. */
 const KEYS = Buffer.from("payment/");
 const KEY_BYTES = 256 - KEYS.length;
@@ -126,8 +127,22 @@ export async function pay(send: Send, it: Transfer): Promise<Paid> {
     const differs = ({ account, currency }: ChangedLeg) =>
       legs.some((it) => it.account.equals(account) && it.currency && it.currency !== currency);
     if (first?.legs.some((it) => it.currency && differs(it))) throw new KeyReused(earlier);
+    if (!first && (await namesAnotherCurrency(send, legs))) throw new KeyReused(earlier);
     return { time: null, paidAt: first?.time ?? null };
   }
+}
+
+/** An account's currency never changes, so no earlier transfer can have named another. */
+async function namesAnotherCurrency(
+  send: Send,
+  legs: { account: Buffer; currency?: string }[],
+): Promise<boolean> {
+  for (const { account, currency } of legs) {
+    if (!currency) continue;
+    const rules = (await runOne(send, account, ops.get(RULES))).value;
+    if (rules && !rules.toString().startsWith(`${currency} `)) return true;
+  }
+  return false;
 }
 
 export function findPayment(send: Send, payer: Data, key: Data): Promise<Change | null> {

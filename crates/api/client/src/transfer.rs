@@ -2,6 +2,7 @@
 
 use crate::{Client, Error};
 use bytes::Bytes;
+use quillmark_proto::rules::{RULES, Rules};
 use quillmark_proto::{Change, Leg, Op, Statement, aborted::Reason, limits::NAME_BYTES};
 
 const BALANCE: &str = "balance";
@@ -222,10 +223,26 @@ impl Client {
         }
         let first = self.last_change(transfer.payer.clone(), key).await.ok().flatten();
         let repeat = transfer.legs()?;
-        if first.as_ref().is_some_and(|first| differs_in_currency(first, &repeat)) {
+        let differs = match &first {
+            Some(first) => differs_in_currency(first, &repeat),
+            None => self.names_another_currency(&repeat).await?,
+        };
+        if differs {
             return Err(Error::KeyReused { terms });
         }
         Ok(Paid::Earlier(first.map(|it| it.time)))
+    }
+
+    /// Whether any leg's account keeps another currency than it names. That never changes, so no earlier transfer named it.
+    async fn names_another_currency(&self, legs: &[Leg]) -> Result<bool, Error> {
+        for leg in legs.iter().filter(|it| !it.currency.is_empty()) {
+            let rules = self.get(leg.account.clone(), RULES).await?;
+            if rules.as_deref().and_then(Rules::parse).is_some_and(|it| it.currency != leg.currency)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The payer's change for the transfer that it made with this idempotency `key`, or `None` if it has made none.

@@ -1,6 +1,7 @@
 //! Rules and holds, through every client.
 
-use super::driver::Driver;
+use super::{clients, driver::Driver};
+use crate::harness::{Cluster, TIMEOUT};
 use serde_json::json;
 
 const DAY_MILLIS: u64 = 86_400_000;
@@ -85,4 +86,26 @@ pub(super) async fn rules_and_holds(it: &Driver) {
     it.fails(json!(["sum", all, "balance", null]), json!(["Invalid"])).await;
     it.gives(json!(["sum", all, "balance", sums[0]]), sums.clone()).await;
     it.gives(json!(["sum", purse, "balance", sums[0]]), json!([sums[0], [["USD", "92", 1]]])).await;
+}
+
+/// Bug 857.
+#[tokio::test]
+async fn a_repeat_in_another_currency_is_a_reuse_of_its_key_though_its_history_has_expired() {
+    let cluster = Cluster::start(3).await;
+    let clients = clients(&cluster, TIMEOUT).await;
+    for (account, currency) in [("bank", "EUR"), ("shop", "EUR")] {
+        clients[0].ok(json!(["open_account", account, currency, null])).await;
+    }
+    let pay = |currency| json!(["transfer", "rent", "bank", "shop", "5", {"currency": currency}]);
+    clients[0].ok(pay("EUR")).await;
+    let now = cluster.client.now().await.unwrap().time;
+    cluster.shell(&format!("history expire --through {now} --yes")).await.succeeds();
+    assert!(matches!(
+        cluster.client.payment("bank", "rent").await,
+        Err(quillmark_client::Error::TooOld)
+    ));
+    for it in &clients {
+        it.fails(pay("USD"), json!(["KeyReused", "5 to shop"])).await;
+        it.gives(pay("EUR"), json!(null)).await;
+    }
 }
