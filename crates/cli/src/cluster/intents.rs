@@ -8,12 +8,12 @@ use std::{
 };
 
 pub(super) const AUDIT: &str = "A transaction that was under way, or among the lost writes, may have lost a leg. \
-                                Run `quillmark audit`, which lists any such.";
+                                Run `quillmark audit`, which lists any such, and with --repair balances the books.";
 
 const UNDECIDED: &str =
     "Their copies hold these undecided transactions, which will be finished or undone:";
-const UNCONFIRMED: &str = "Their copies hold these payments, which may never have committed. Each payer's leg will be made, \
-                          and any credit that is missing will follow, at a later time:";
+const UNCONFIRMED: &str = "Their copies hold these transactions, which may never have committed. Their legs there will be made, \
+                          and any other that is missing will follow, at a later time:";
 
 /// Prints the intents of these groups' surviving copies, and the payments at the ends of their logs.
 pub(super) fn print(answers: &[Survivors], groups: &BTreeSet<u64>) {

@@ -3,8 +3,8 @@
 use crate::harness::{Cluster, GROUPS, account_in, until};
 use crate::revival::destroy;
 use crate::transactions::{post, transact};
-use quillmark_client::Op;
-use quillmark_proto::ListSurvivorsRequest;
+use quillmark_client::{Leg, Op, Transfer};
+use quillmark_proto::{Change, KeyChange, ListSurvivorsRequest, MakeLateLegRequest};
 
 /// An account in a group that these nodes hold, and that the first of them leads.
 fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
@@ -49,6 +49,59 @@ async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_grou
     assert!(change["account"] == *payer && change["memo"] == "lost", "{change}");
     audit.fails_with("1 transactions lack a leg");
     assert_eq!(cluster.shell(&format!("audit --after {heard}")).await.succeeds(), "");
+
+    cluster.shell("audit --repair").await.fails_with("nothing was changed");
+    let repaired = cluster.shell("audit --repair --yes").await.succeeds();
+    assert!(repaired.starts_with("complete ") && repaired.lines().count() == 1, "{repaired}");
+    assert_eq!(cluster.shell("audit --repair --yes").await.succeeds(), "");
+    assert_eq!(client.get(shop.clone(), "balance").await.unwrap(), Some("35".into()));
+    assert_eq!(cluster.shell("trial-balance").await.succeeds(), "0\n");
+}
+
+/// Bug 901.
+#[tokio::test]
+async fn a_payment_that_its_revived_payer_has_lost_is_reversed_whatever_the_rules_and_can_be_made_again()
+ {
+    let mut cluster = Cluster::start_with(5, &[]).await;
+    let [(_, shop), (_, payer)] =
+        [([2, 3, 4], "shop"), ([4, 5, 1], "payer")].map(|it| account_on(&cluster, it.0, it.1));
+    let client = cluster.client.clone();
+    for (account, floor) in [(&payer, None), (&shop, Some(0))] {
+        let open = Leg::new(account.clone(), [Op::open_account("EUR", floor)]);
+        client.transact([open], "").await.unwrap();
+    }
+    let pay = async |key, amount| {
+        let transfer = Transfer::new(payer.clone(), shop.clone(), amount).currency("EUR");
+        client.transfer(key, &transfer).await.unwrap();
+        client.get(shop.clone(), "balance").await.unwrap().unwrap()
+    };
+    pay("kept", 5).await;
+    cluster.shell("cluster wait").await.succeeds();
+
+    let keys = vec![KeyChange { key: "balance".into(), delta: Some(1), ..<_>::default() }];
+    let (account, first_account) = (shop.clone().into(), payer.clone().into());
+    let request_id = vec![1; 16].into();
+    let gift =
+        Change { account, first_account, request_id, keys, time: 1, accounts: 2, ..<_>::default() };
+    for (accounts, why) in [(2, "has been revived"), (1 << 20, "no leg")] {
+        let order = MakeLateLegRequest { change: Some(Change { accounts, ..gift.clone() }) };
+        let refusal = cluster.connect(2).await.admin().make_late_leg(order).await.unwrap_err();
+        assert!(refusal.message().contains(why), "{refusal}");
+    }
+
+    cluster.kill(1).await;
+    assert_eq!(pay("lost", 30).await, "35");
+    assert_eq!(cluster.shell("audit").await.succeeds(), "");
+    cluster.pause(4).await;
+    cluster.pause(5).await;
+    cluster.restart(1).await;
+    destroy(&mut cluster, [4, 5]).await;
+    cluster.shell("cluster recover --yes").await.succeeds();
+    cluster.shell("cluster wait").await.succeeds();
+    let repaired = cluster.shell("audit --repair --yes").await.succeeds();
+    assert!(repaired.starts_with("reverse ") && repaired.lines().count() == 1, "{repaired}");
+    assert_eq!(pay("lost", 30).await, "35");
+    assert_eq!(client.get(payer.clone(), "balance").await.unwrap(), Some("-35".into()));
 }
 
 #[tokio::test]

@@ -31,6 +31,7 @@ impl Access {
             | "Admin/Revive"
             | "Admin/ListIntents"
             | "Admin/EndIntent"
+            | "Admin/MakeLateLeg"
             | "Admin/InspectCopy"
             | "Admin/Mend"
             | "Admin/Condemn"

@@ -23,9 +23,10 @@ use quillmark_proto::{
     GetMapRequest, GetRemovalAckRequest, GetRetentionRequest, GetStatusRequest, HistoryBeginning,
     InitReply, InitRequest, InjectFaultReply, InjectFaultRequest, InspectCopyRequest,
     InspectRequest, Inspection, Intents, ListIntentsRequest, ListSlowRequest, ListSurvivorsRequest,
-    MendReply, MendRequest, MoveRequest, NodeHorizon, NodeStatus, NoteBackupReply,
-    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Refusal, RelayReply,
-    RelayRequest, RemovalAck, Retention, ReviveReply, ReviveRequest, SlowRequests, Survivors,
+    MakeLateLegReply, MakeLateLegRequest, MendReply, MendRequest, MoveRequest, NodeHorizon,
+    NodeStatus, NoteBackupReply, ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest,
+    Records, Refusal, RelayReply, RelayRequest, RemovalAck, Retention, ReviveReply, ReviveRequest,
+    SlowRequests, Survivors,
     admin_server::Admin,
     cluster_server::Cluster,
     limits::{DESCRIBED_GROUPS, ID_BYTES},
@@ -299,6 +300,12 @@ impl<B: Backend> Admin for AdminService<B> {
         let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
         self.backend.end_intent(request).await?;
         Ok(Response::new(EndIntentReply {}))
+    }
+
+    async fn make_late_leg(&self, call: Request<MakeLateLegRequest>) -> Outcome<MakeLateLegReply> {
+        let (request, _room) = (self.require_admin(call)?, self.room_for_command()?);
+        self.backend.make_late_leg(request).await?;
+        Ok(Response::new(MakeLateLegReply {}))
     }
 
     async fn inspect_copy(&self, call: Request<InspectCopyRequest>) -> Outcome<CopyReport> {

@@ -6,10 +6,10 @@ use quillmark_proto::{
     Census, ChangeBatch, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport,
     EndIntentRequest, FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply,
     InitRequest, InjectFaultRequest, InspectCopyRequest, Inspection, Intents, ListAccountsReply,
-    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest,
-    MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest, ReadMembershipReply,
-    ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request, ReviveRequest, SumReply,
-    SumRequest, Survivors,
+    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MakeLateLegRequest, MendReply,
+    MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply, Piece, ReadGroupsRequest,
+    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Removed, Request,
+    ReviveRequest, SumReply, SumRequest, Survivors,
 };
 use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
@@ -248,6 +248,14 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Ends one of them, on an operator's word.
     fn end_intent(&self, _: EndIntentRequest) -> impl Future<Output = Result<(), Status>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Makes or reverses a leg after a revival, on an operator's word.
+    fn make_late_leg(
+        &self,
+        _: MakeLateLegRequest,
+    ) -> impl Future<Output = Result<(), Status>> + Send {
         async { Ok(()) }
     }
 

@@ -12,9 +12,10 @@ use quillmark_proto::{
     Census, ChangeReply, ChangeRequest, ClusterMap, CondemnRequest, CopyReport, EndIntentRequest,
     FeedMessage, FollowRequest, GetHorizonRequest, GetMapRequest, InitReply, InitRequest,
     InjectFaultRequest, InspectCopyRequest, Inspection, Intents, ListAccountsReply,
-    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MendReply, MendRequest,
-    MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest, ReadMembershipReply,
-    ReadMembershipRequest, ReadRecordsRequest, Records, Request, ReviveRequest, Survivors,
+    ListAccountsRequest, ListIntentsRequest, ListSurvivorsRequest, MakeLateLegRequest, MendReply,
+    MendRequest, MoveRequest, NodeHorizon, NodeStatus, NowReply, ReadGroupsRequest,
+    ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Request,
+    ReviveRequest, Survivors,
 };
 use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
@@ -240,6 +241,10 @@ impl Backend for NodeBackend {
 
     async fn end_intent(&self, request: EndIntentRequest) -> Result<(), Status> {
         crate::admin::intents::end(self.0.clone(), request).await
+    }
+
+    async fn make_late_leg(&self, request: MakeLateLegRequest) -> Result<(), Status> {
+        crate::admin::intents::make_late_leg(self.0.clone(), request).await
     }
 
     async fn condemn(&self, request: CondemnRequest) -> Result<(), Status> {

@@ -30,7 +30,7 @@ const METHODS: [(&str, &str); 4] = [
     (
         "admin",
         "Cluster/Move Admin/NoteBackup Admin/Init Admin/Change Admin/ListSurvivors Admin/Revive \
-         Admin/ListIntents Admin/EndIntent \
+         Admin/ListIntents Admin/EndIntent Admin/MakeLateLeg \
          Admin/InspectCopy Admin/Mend Admin/Condemn Admin/InjectFault Archive/BeginBackup \
          Archive/RelayGroups Changes/Expire",
     ),

@@ -1,14 +1,15 @@
-//! A node's part in `quillmark cluster intents`.
+//! A node's part in `quillmark cluster intents`, and in `quillmark audit --repair`.
 
 use crate::{Node, path::Waiter};
 use prost::Message;
 use quillmark_control::View;
 use quillmark_ledger::{
-    Attempt, Counted, Head, Scanner, Step, Verdict, visit_commits, visit_intents_from,
+    Attempt, Counted, Head, OwedLeg, Scanner, Step, Verdict, visit_commits, visit_intents_from,
 };
 use quillmark_model::{Assignment, Data, GroupId, NodeId, ReplicaId, World};
 use quillmark_proto::{
-    EndIntentRequest, Intent, IntentPlace, Intents, ListIntentsRequest, Reply, group_of,
+    EndIntentRequest, Intent, IntentPlace, Intents, ListIntentsRequest, MakeLateLegRequest, Reply,
+    group_of,
     intents::{Commit, Remnant},
 };
 use quillmark_replica::Role;
@@ -95,11 +96,39 @@ fn page(
 }
 
 pub(crate) async fn end(node: Arc<Node>, order: EndIntentRequest) -> Result<(), Status> {
+    submit(node, |node| Ok((order.group, step_for(node, order)?))).await
+}
+
+pub(crate) async fn make_late_leg(
+    node: Arc<Node>,
+    order: MakeLateLegRequest,
+) -> Result<(), Status> {
+    submit(node, |node| {
+        let view = node.view.load_full().ok_or_else(not_ready)?;
+        let owed = order.change.and_then(OwedLeg::of_change);
+        let owed =
+            owed.ok_or_else(|| Status::invalid_argument("that is no leg of a transaction"))?;
+        if view.map().retention().recoveries == 0 {
+            return Err(Status::failed_precondition("no group of this cluster has been revived"));
+        }
+        if owed.time > node.budget.clock.latest_observed().time {
+            return Err(Status::out_of_range("that time is yet to come"));
+        }
+        Ok((group_of(&owed.leg.account, view.map().groups()), owed.into_step()))
+    })
+    .await
+}
+
+/// Has this node's replica of a group run the step that `prepare` gives, which may block.
+async fn submit(
+    node: Arc<Node>,
+    prepare: impl FnOnce(&Node) -> Result<(GroupId, Step), Status> + Send + 'static,
+) -> Result<(), Status> {
     let (sender, reply) = oneshot::channel::<Reply>();
     let submit = move || {
-        let (group, step) = (order.group, step_for(&node, order)?.to_request("-".into()));
+        let (group, step) = prepare(&node)?;
         let waiter = Waiter::Local(Box::new(|reply| _ = sender.send(reply)));
-        quillmark_runtime::submit(&*node, [(group, step, waiter)]);
+        quillmark_runtime::submit(&*node, [(group, step.to_request("-".into()), waiter)]);
         Ok::<_, Status>(())
     };
     spawn_blocking(submit).await.map_err(|_| not_ready())??;
