@@ -32,6 +32,8 @@ Three rules keep a credit from being made twice.
 
 ## What remains
 
+[Entry 350](350-whole-after-a-forced-recovery.md) has since closed the two gaps in the money that are described here.
+
 History is final once it has settled, so no design can put a credit at its payment's time. A cut between the two times does not balance, and `audit` lists the payment.
 The opposite gap is not closed either. A payment that the survivor lacks keeps the credits that were deposited, and no group that is left knows its payer.
 The credits of warm merchants, whose groups had voted, were left out at first ([bug 840](bugs/840-warm-merchant-gets-no-late-credit.md)). Other legs that had an intent are still not made up for. If the home was asked last and only the revival commits its decision, those intents may have been undone, and `audit` lists the transaction as it always has.

@@ -1,6 +1,6 @@
 # 762. A resent payment is credited twice after its payer's group is revived
 
-**Status:** fixed before any release had it, but for one narrow order of events.
+**Status:** fixed before any release had it.
 
 **Found by:** seed 400000423, once the oracle counted a payment's credits at later times too.
 
@@ -22,6 +22,12 @@ The rule cannot hold for all credits, since a client may use an id again once it
 
 `a_deposit_leaves_out_an_unconfirmed_credit_whose_request_has_been_credited_since`, and the seeds with payments.
 
-## What is left
+## The other orders
 
-The second credit may still be on its way to the account when the first is deposited. That takes a node which is cut off from the account's group for the whole of the recovery. Both are then made, and `audit` lists the payment.
+The first fix left two.
+
+- The second credit may still be on its way when the first is deposited, since its holder or coordinator is cut off. So the deposit now leaves a record for good, and raises the group's bar. A credit or an intent from before the bar looks for that record, and is left out if it is there.
+- The deposed leader's attempt may be the later one. A deposit now looks three seconds back too, and a reconciliation two minutes.
+
+The tests are `a_resent_payment_is_credited_once_though_its_second_attempt_reaches_the_shop_last`, `another_holders_credit_for_the_same_request_is_left_out_after_an_unconfirmed_one`
+and `an_unconfirmed_credit_is_left_out_if_its_request_was_credited_just_before_and_has_settled`.

@@ -17,11 +17,11 @@ The merchant's group had voted with an intent, and undid it when the payer's new
 ## Fix
 
 The outbox also holds the voted legs, if all of them are plain credits. No standing prepare collects them. A reconciliation does, and by its usual rules it waits for the intent to end, looks for the credit, and makes it if it is missing.
-If any voted leg is a debit or a condition, none is made late, since a credit could then be made without its debit. `audit` lists such a payment, as the manual now says.
+If any voted leg is a debit or a condition, none is made late, since a credit could then be made without its debit. The fix of [bug 900](900-revived-decision-loses-its-legs.md) has since made those too.
 
 ## Test
 
-`a_warm_merchant_is_credited_for_a_payment_that_only_a_revival_commits`, and `no_voter_is_credited_late_if_another_voters_debit_has_been_undone`.
+`a_warm_merchant_is_credited_for_a_payment_that_only_a_revival_commits`.
 
 ## Cost
 

@@ -16,15 +16,19 @@ Lines that were written by hand, as for an import from another system, were rest
 
 ## Cause
 
-The import checked the form of the rules and of each hold's record, one key at a time. The ledger also relies on the keys agreeing with each other, since only it can write them otherwise. Why the group stopped was not traced. The likely reason is that such a value is stored among the entries, while a hold writes the same key among the numbers.
+The import checked the form of the rules and of each hold's record, one key at a time. The ledger also relies on the keys agreeing with each other, since only it can write them otherwise.
+
+The group stopped for a reason of its own. A hold took the text for a total of 0, and recorded its own change of that key as a delta. When that change settled, history could not add the delta to `abc`, and took that for damage on every copy.
+A client of version 0.3 could put the same text there, so an upgraded cluster was open to this without any import.
 
 ## Fix
 
 The import follows those keys through each account's lines, beginning with what the backup has. It names the first line that leaves them in a state which no write could, and writes nothing.
+A hold records a delta only if the old value and that delta give the new one.
 
 ## Test
 
-`rules_and_holds_that_the_servers_could_not_have_left_are_refused`.
+`rules_and_holds_that_the_servers_could_not_have_left_are_refused`, and `nothing_that_an_earlier_release_stored_under_the_names_of_holds_stops_a_group`, which tries about 2,000 pairs of such values.
 
 ## Cost
 

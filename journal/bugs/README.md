@@ -583,6 +583,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 855 | [The status page listed the cluster's map among the largest accounts](855-map-among-the-largest-accounts.md) | fixed | `an_account_is_in_the_copy_that_has_its_largest_file` | None |
 | 856 | [Python logs a traceback when a client is used after another's event loop has closed](856-python-logs-a-closed-loop.md) | open | None |  |
 | 857 | [A repeat that names the wrong currency is reported as done](857-repeat-in-another-currency.md) | fixed | The conformance test of rules | A read for each repeated hold |
+| 900 | [`cluster recover` commits a home's legs without the others](900-revived-decision-loses-its-legs.md) | fixed | `a_transaction_that_only_a_revival_commits_gets_its_credits_and_debits` | A late leg may break a floor |
+| 901 | [After `cluster recover`, accounts with rules could never be balanced again](901-no-way-to-balance-the-books.md) | fixed | `a_payment_that_its_revived_payer_has_lost_is_reversed_whatever_the_rules_and_can_be_made_again` | A call for administrators |
 | 791 | [Expired history could stay on the disk until the next expiry](791-thinning-misses-a-merged-file.md) | likely fixed | None of its own | More rounds of reading |
 | 792 | [A damaged learner of the metadata group was once not seen to get another copy](792-learner-test-timed-out.md) | fixed, in the test | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | None |
 | 920 | [Dates went wrong when most nodes restarted during a jump of the clocks](920-dates-after-most-members-restart.md) | promise corrected | None | None |

@@ -1,0 +1,19 @@
+# 351. Assertions in the ledger
+
+**Status:** in use.
+
+## The problem
+
+Nothing is stored until two copies agree, but they agree on any bug in the rules. A decided leg that failed to run was even dropped in silence.
+
+## The options
+
+| Design | Why not |
+|---|---|
+| End the process for every broken invariant | Bad memory can break any that rests on a stored record, and would cost a node where it now costs a copy. A committed entry is also run again at each start, so all three nodes would stay down, with all their other groups. |
+| Check at the home's commit that the legs sum to zero | A request that was damaged before it entered the log would stop its group for good. The node that begins the transaction checks that instead, before anything is logged. |
+| Check that `quillmark/held` is the sum of the open holds | It takes a scan, and a client of version 0.3 could store anything under those names ([bug 851](bugs/851-import-takes-contradictory-holds.md)). |
+| Check that no commit is dated before what has settled | A forced recovery can cause that. |
+| **End the process for what rests on logic alone, and put the copy out of service for the rest** | A bug of the second kind stops its group, and looks like damage. The log names the record. |
+
+[The internals](../docs/internals/transactions.md#assertions) list them. In the simulator both kinds fail the seed, unless that copy has been damaged.
