@@ -2221,4 +2221,5 @@ It also checks which groups a move takes along, and which it reports. So it is a
 | `no_voter_is_credited_late_if_another_voters_debit_has_been_undone` is now `a_voters_debit_is_made_too_though_it_has_been_undone`. It demands both legs where it demanded neither, and no longer skips the check of legs. | It had pinned half of [bug 900](../bugs/900-revived-decision-loses-its-legs.md). |
 | The check of legs allows a late leg only if a reconciliation in the home's log covers that decision, where any revival of the home was enough. It then allows any kind of leg, where it allowed only credits. | That is the fix of bug 900. |
 | For such a decision it demands every leg once, even where the vote is lost. A missing leg is excused if it has a condition and no add, if an earlier attempt has made it, or if either group has no copy left. | The demand is new. The excuses are the cases in which the product makes no late leg. The last did not excuse a voted leg before. |
+| A leg may be missing at its attempt's time if a revived home has lost that attempt, and the account has the credit of a payment of the same request that the home has kept. | That is the fix of bug 762. The check of credits still demands exactly one. |
 | Each seed with payments that recovers from its disaster ends with a repair, after which its money must sum to zero unless history has expired. | It is new. It runs after all other checks, so no seed changes its course for it. |

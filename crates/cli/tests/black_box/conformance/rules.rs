@@ -1,7 +1,7 @@
 //! Rules and holds, through every client.
 
 use super::{clients, driver::Driver};
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT, until};
 use serde_json::json;
 
 const DAY_MILLIS: u64 = 86_400_000;
@@ -100,10 +100,10 @@ async fn a_repeat_in_another_currency_is_a_reuse_of_its_key_though_its_history_h
     clients[0].ok(pay("EUR")).await;
     let now = cluster.client.now().await.unwrap().time;
     cluster.shell(&format!("history expire --through {now} --yes")).await.succeeds();
-    assert!(matches!(
-        cluster.client.payment("bank", "rent").await,
-        Err(quillmark_client::Error::TooOld)
-    ));
+    until("the payment's change has expired", async || {
+        matches!(cluster.client.payment("bank", "rent").await, Err(quillmark_client::Error::TooOld))
+    })
+    .await;
     for it in &clients {
         it.fails(pay("USD"), json!(["KeyReused", "5 to shop"])).await;
         it.gives(pay("EUR"), json!(null)).await;

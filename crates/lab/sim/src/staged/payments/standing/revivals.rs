@@ -249,9 +249,12 @@ fn a_resent_payment_is_credited_once_though_its_second_attempt_reaches_the_shop_
     simulation.run_for(5 * SECOND);
     assert_eq!(simulation.oracle.unconfirmed_deposits(0), 1);
 
-    let Ok((.., Packet::Step(.., commit))) = commits.try_recv() else { panic!("none was sent") };
     let leader = simulation.guess_leader(0);
-    simulation.receive_step(leader, leader, 0, 0, *commit);
+    for (.., packet) in Vec::from_iter(commits.try_iter()) {
+        if let Packet::Step(_, 0, commit) = packet {
+            simulation.receive_step(leader, leader, 0, 0, *commit);
+        }
+    }
     simulation.run_for(SECOND);
     simulation.network.filters.clear();
     simulation.replace_and_repair();
