@@ -1,7 +1,7 @@
 # The upgrade from 0.3.1 to 0.4
 
-This is a model-made check. The old program was commit 9c258c6e, built with the `quick` profile. The new one was commit 38db32a7, unless a row says otherwise.
-One machine of 32 virtual cores held all the nodes and the load. **Other work kept its load average between 100 and 360,** so every time here is far worse than a cluster's own machines would give.
+This is a model-made check. The old program was commit 9c258c6e, built with the `quick` profile. The new one was commit 38db32a7. The *later build* was a `quick` one from shortly after it, with the fix of bug 910.
+One machine of 32 virtual cores held all the nodes and the load. **Other work kept its load average between 70 and 360,** so every time here is far worse than a cluster's own machines would give.
 
 No run lost a write or gave a wrong answer. The check found [one bug](../bugs/910-old-init-is-refused.md), and one gap in the way back.
 
@@ -24,20 +24,26 @@ Afterwards it sent every key again, and demanded the following.
 | 1,000 | SIGTERM | The way back | 2,764 | 37 | Right |
 | 400,000 | SIGTERM | | | 3,037 | Not checked: the run reached its time limit, since it then began with a backup of 4.5 minutes |
 | 400,000 | SIGKILL | | 11,817 | 3,342 | Right |
+| 400,000, later build | SIGTERM | | 10,581 | 3,212 | Right |
+| 400,000, later build | SIGKILL | | 11,408 | 4,112 | Right |
+| 1,000, later build and its Python client | SIGTERM | The way back | 8,584 | 199 | Right |
+| 1,000, later build and its Python client | SIGKILL | The same kills | 13,234 | 1,564 | Right |
 
 The early kills fall on the directory's new format, the cluster's new version and its first clock, all of which come within the first start. They are timed, and not aimed at one step.
 
 ## The outage at 240,000 replicas a node
 
-Five nodes had 400,000 groups, each with one write, and 0.4 was a release build. The load was 200 payments and 100 writes a second. The times are in seconds from the first signal.
+Five nodes had 400,000 groups, each with one write, and in the first two runs 0.4 was a release build. The load was 200 payments and 100 writes a second. The times are in seconds from the first signal.
 
 | Stop | Load average | First write | First payment | Last request that failed | `cluster wait` ended |
 |---|---|---|---|---|---|
 | SIGTERM | 139 to 162 | 10.4 | 12.2 | 29.0 | 31.3 |
 | SIGKILL | 129 to 155 | 13.6 | 15.6 | 27.7 | 30.0 |
+| SIGTERM, later build | 69 to 71 | 11.7 | 13.3 | 23.4 | 29.2 |
+| SIGKILL, later build | 79 to 113 | 9.0 | 13.5 | 26.6 | 29.9 |
 
 In the first two runs one node's log shows 1.5 to 2.5 s for the stop, 2.5 to 3.3 s to open the store, and 4 to 5.4 s to load the replicas. The rest is 400,000 elections, which are limited by cores.
-Nodes with full groups, or a long log to replay, were not tried.
+So the aim of 30 s is met, though barely on this machine. Nodes with full groups, or a long log to replay, were not tried.
 
 ## Payments after a restart of all nodes
 

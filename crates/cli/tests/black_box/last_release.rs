@@ -104,7 +104,7 @@ async fn disks_of_0_3_1_that_were_killed_with_payments_undecided_open_whole() {
 async fn the_moves_the_keys_and_a_cursor_of_0_3_1_go_on() {
     let cluster = start_on_sample(MOVING, &[]).await;
     for group in (0..=20).filter(|&it| it != 10) {
-        assert!(!holders(&cluster, group).await.contains(&1), "group {group}");
+        until("it has left node 1", async || !holders(&cluster, group).await.contains(&1)).await;
     }
 
     // Each payer sends its last acknowledged payment again, and the one that was under way twice.
