@@ -96,7 +96,7 @@ The black-box tests of 0.3.1 were built with one change: their harness starts th
 
 ## The scripts of earlier bugs
 
-The model-made scripts that first showed the bugs of 0.2, 0.3.0 and 0.3.1 were run too. They are not in the repository. None showed a bug of 0.4.
+The model-made scripts that first showed the bugs of 0.2, 0.3.0 and 0.3.1 were run too. They are not in the repository. The table is for commit 38db32a7.
 
 | | Bugs 279 to 358 | Reports and trials of 0.3.1 |
 |---|---|---|
@@ -107,3 +107,6 @@ The model-made scripts that first showed the bugs of 0.2, 0.3.0 and 0.3.1 were r
 | They test what is gone: a cursor file with a pipe, or the guide's recipe for holds | 2 | 1 |
 | They need the program of 0.2, and were not run | 3 | |
 | It passes the round in which its fault used to show, and then moves a group off a node that lacks it | | 1 |
+
+On the later build, the script of bug 303 failed, which had held before. It destroys all three disks of a payer's group amid payments, and the payee then had 1,157 of 1,161 acknowledged credits.
+A payment under a standing prepare is only in its payer's group until it is deposited, so those four were lost whole. That is [a stated limit](../../docs/guarantees.md#after-a-forced-recovery) of 0.4, and whether it shows depends on timing.
