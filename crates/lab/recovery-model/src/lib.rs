@@ -19,7 +19,7 @@
 //! Among five voters two disks may be at fault. A leader or a candidate then counts no acknowledgement
 //! or vote beside a new one if it has heard of a later incarnation of the member that gave it.
 //!
-//! The real rule is in `control/src/recovery/`. This crate shares no code with it, so a change
+//! The real rule is in `control/src/rejoin/`. This crate shares no code with it, so a change
 //! to either must be made in both.
 //!
 //! # The system
