@@ -281,6 +281,7 @@ Measurements and hunts for a cause.
 - [A thousand nodes](investigations/thousand-nodes.md). They form in seconds, and a returning zone stalls the metadata group's members.
 - [The storm in 0.4](investigations/storm-0.4.md). The main job after the shorter beat and the back-off, against its targets.
 - [Failures at the peak](investigations/failures-at-the-peak.md). Kills, pauses, limps and restarts beside payments, at full size.
+- [Separate machines in 0.4](investigations/separate-machines-0.4.md). Full groups, power cuts, twelve, sixty and a thousand nodes, on the final write path.
 - [Sixty machines in 0.4](investigations/sixty-machines-0.4.md). Where the time goes in the main job at full size, and how starved nodes collapse.
 - [Twelve machines](investigations/twelve-machines.md). How much of 400,000 writes a second they carry with one down.
 - [Six machines](investigations/six-machines.md). Full groups in three zones, with a disk for each node.
