@@ -10,3 +10,5 @@ Every answer is checked, and [the usual rule](../checks/disturbed-runs.md) says 
 | 3. Do twelve nodes carry 400,000 writes a second with one down? Do they carry 100,000 payments a second? | All served | Twelve nodes of 8 cores, [as before](twelve-machines.md), and the load machines |
 | 4. Does the whole cluster work, with the storm on one node, and where does its time go? | 400,000 writes a second on 60 nodes of 240,000 replicas, with p99 under 10 ms | Sixty nodes of 8 cores, since [4 cores left no slack](sixty-machines-0.4.md), and the load machines |
 | 5. Do 1,000 nodes lose and regain a zone with no deadline of 2 s missed? | None missed | Eight nodes to a machine of 3 cores, [as before](thousand-nodes.md), and one load machine |
+
+The first run of question 1 collapsed with filters missing from memory. That raised a sixth question: does the same storm hold with twice the memory?
