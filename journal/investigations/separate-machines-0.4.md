@@ -12,3 +12,4 @@ Every answer is checked, and [the usual rule](../checks/disturbed-runs.md) says 
 | 5. Do 1,000 nodes lose and regain a zone with no deadline of 2 s missed? | None missed | Eight nodes to a machine of 3 cores, [as before](thousand-nodes.md), and one load machine |
 
 The first run of question 1 collapsed with filters missing from memory. That raised a sixth question: does the same storm hold with twice the memory?
+The second attempt was spoilt by a fault of the script. So it is asked again, beside a seventh: do the changes to admission and to the pace of moves cure the collapse?
