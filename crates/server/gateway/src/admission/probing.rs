@@ -2,7 +2,10 @@
 //!
 //! A long delay does not show that the node is crowded: its host or its followers may just be slow. A window that
 //! is too small for that delay refuses a load that the node could carry. So, as BBR probes for bandwidth, the least
-//! window is doubled on trial. It stays if that brings more answers, and adds less to their delay than to their number.
+//! window is widened on trial, and stays so if that brings more answers.
+//!
+//! While the delay is short, a step is small and only the answers count, since a refusal is worse than a few more
+//! milliseconds. While it is long, a step doubles the window, and must add less to the delay than to the answers.
 
 use std::{
     mem,
@@ -13,24 +16,27 @@ use std::{
 const LEAST_ROUND: Duration = Duration::from_millis(150);
 const DELAYS_PER_ROUND: u32 = 2;
 const MIN_SAMPLES: u32 = 100;
-/// Under this delay the usual least window carries a full node's load.
 const LONG_DELAY: Duration = Duration::from_millis(50);
+/// What a step multiplies the window by, under that delay and over it.
+const SMALL_STEP: f64 = 1.5;
+const LARGE_STEP: f64 = 2.0;
 /// A window binds if it refuses one request in so many.
 const BINDING_PART: u32 = 200;
-/// A trial must bring so many times the answers.
-const LEAST_GAIN: f64 = 1.3;
-/// A trial that fails doubles the delay while it lasts, so the next waits for this many rounds.
+/// A step must bring so many times the answers. For a small one it is also enough to serve half of what was refused.
+const SMALL_STEP_GAIN: f64 = 1.2;
+const LARGE_STEP_GAIN: f64 = 1.3;
+/// A trial that fails raises the delay while it lasts, so the next waits for this many rounds.
 const ROUNDS_OF_REST: u32 = 16;
-const MAX_DOUBLINGS: u32 = 4;
-/// A doubled window is halved once the node holds less than this share of it on average.
+const MAX_FACTOR: f64 = 16.0;
+/// A widened window is halved once the node holds less than this share of it on average.
 const AMPLE: f64 = 0.2;
 /// While the delay changes by more than this factor between rounds, a trial would show nothing.
 const STEADY: f64 = 1.5;
 
 pub(super) struct Probing {
-    /// The least window before any doubling.
+    /// The least window before any step, and what the steps have multiplied it by.
     usual: u64,
-    doublings: u32,
+    factor: f64,
     /// During a trial, the round before it.
     before: Option<Outcome>,
     rounds_of_rest: u32,
@@ -47,7 +53,9 @@ struct Round {
 
 #[derive(Clone, Copy)]
 struct Outcome {
+    factor: f64,
     per_second: f64,
+    refused_per_answer: f64,
     delay: Duration,
 }
 
@@ -60,18 +68,21 @@ impl Round {
 impl Outcome {
     fn is_better_than(self, before: Outcome) -> bool {
         let gain = self.per_second / before.per_second;
-        gain >= LEAST_GAIN && gain > self.delay.div_duration_f64(before.delay)
+        match self.delay.max(before.delay) < LONG_DELAY {
+            true => gain >= SMALL_STEP_GAIN.min(1.0 + before.refused_per_answer / 2.0),
+            false => gain >= LARGE_STEP_GAIN && gain > self.delay.div_duration_f64(before.delay),
+        }
     }
 }
 
 impl Probing {
     pub(super) fn new(usual: u64, now: Instant) -> Probing {
-        let (doublings, before, rounds_of_rest, last_delay) = Default::default();
-        Probing { usual, doublings, before, rounds_of_rest, last_delay, round: Round::new(now) }
+        let (before, rounds_of_rest, last_delay) = Default::default();
+        Probing { usual, factor: 1.0, before, rounds_of_rest, last_delay, round: Round::new(now) }
     }
 
     pub(super) fn least_window(&self) -> u64 {
-        self.usual << self.doublings
+        (self.usual as f64 * self.factor) as u64
     }
 
     pub(super) fn observe(&mut self, delay: Duration) {
@@ -98,22 +109,29 @@ impl Probing {
             return;
         }
         self.round = Round::new(now);
-        let outcome = Outcome { per_second: f64::from(answered) / length.as_secs_f64(), delay };
+        let outcome = Outcome {
+            factor: self.factor,
+            per_second: f64::from(answered) / length.as_secs_f64(),
+            refused_per_answer: f64::from(refused) / f64::from(answered.max(1)),
+            delay,
+        };
         let (before, last) = (self.before.take(), mem::replace(&mut self.last_delay, delay));
         let is_steady = delay.max(last) <= delay.min(last).mul_f64(STEADY);
         self.rounds_of_rest = self.rounds_of_rest.saturating_sub(1);
         // By Little's law.
         let fullness = delays.div_duration_f64(length) / self.least_window() as f64;
+        let halved = (self.factor / 2.0).max(1.0);
         if refused <= answered / BINDING_PART {
-            self.doublings = self.doublings.saturating_sub((fullness < AMPLE).into());
-        } else if delay < LONG_DELAY || answered < MIN_SAMPLES {
-            self.doublings = self.doublings.saturating_sub(1);
-        } else if before.is_some_and(|before| !outcome.is_better_than(before)) {
+            self.factor = if fullness < AMPLE { halved } else { self.factor };
+        } else if answered < MIN_SAMPLES {
+            self.factor = halved;
+        } else if let Some(before) = before.filter(|&before| !outcome.is_better_than(before)) {
             // The window before may have been too large too, if a flood has come since it was found.
-            self.rounds_of_rest = if self.doublings == 1 { ROUNDS_OF_REST } else { 0 };
-            self.doublings = 0;
+            self.rounds_of_rest = if before.factor == 1.0 { ROUNDS_OF_REST } else { 0 };
+            self.factor = 1.0;
         } else if before.is_some() || self.rounds_of_rest == 0 && is_steady {
-            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+            let step = if delay < LONG_DELAY { SMALL_STEP } else { LARGE_STEP };
+            self.factor = MAX_FACTOR.min(self.factor * step);
             self.before = Some(outcome);
             // Until then, the answers are to what the smaller window let in.
             self.round.began += delay;

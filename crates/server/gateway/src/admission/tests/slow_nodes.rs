@@ -50,3 +50,24 @@ fn a_flood_on_such_a_node_fills_it_and_waits_no_longer_than_it_must() {
     let (refused, delay) = node.run(20, 40, 4, 3);
     assert!(refused < 0.91 && delay < 150 * MILLISECOND, "{refused}, {delay:?}");
 }
+
+#[test]
+fn so_does_a_busy_node_that_is_only_a_little_slow() {
+    for (offered, millis) in [(36, 13), (36, 15), (36, 20), (36, 40), (20, 30), (12, 45)] {
+        let mut node = SlowNode::new();
+        node.run(6, offered, 60, millis);
+        assert_eq!(node.run(5, offered, 60, millis).0, 0.0, "{offered} at {millis} ms");
+    }
+}
+
+#[test]
+fn a_flood_on_a_quick_node_keeps_the_least_window_though_a_slow_spell_had_widened_it() {
+    for offered in [44, 60, 200] {
+        let mut node = SlowNode::new();
+        node.run(3, 36, 60, 30);
+        node.run(2, offered, 40, 3);
+        let (refused, delay) = node.run(10, offered, 40, 3);
+        let excess = 1.0 - 40.0 / f64::from(offered);
+        assert!(refused < excess + 0.01 && delay < 13 * MILLISECOND, "{refused}, {delay:?}");
+    }
+}
