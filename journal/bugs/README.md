@@ -589,3 +589,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 792 | [A damaged learner of the metadata group was once not seen to get another copy](792-learner-test-timed-out.md) | fixed, in the test | `a_learner_of_the_metadata_group_whose_copy_differs_gets_another` | None |
 | 920 | [Dates went wrong when most nodes restarted during a jump of the clocks](920-dates-after-most-members-restart.md) | promise corrected | None | None |
 | 910 | [The `init` of 0.3 could not bootstrap nodes of 0.4](910-old-init-is-refused.md) | fixed | `an_init_that_names_no_number_of_replicas_means_three` | None |
+| 880 | [A node whose writes took 8 to 50 ms refused a load that it had the cores for](880-refusals-with-idle-cores.md) | fixed | `so_does_a_busy_node_that_is_only_a_little_slow` | Probing at any delay |
