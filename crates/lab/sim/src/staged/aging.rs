@@ -269,6 +269,24 @@ fn nothing_expires_while_no_node_can_tell_that_its_setting_is_the_latest() {
     simulation.demand_expiry_within((20 + 20) * SECOND);
 }
 
+/// The marks already say that the changes are old, and only a hold that runs out keeps them.
+#[test]
+fn nor_does_it_if_the_changes_were_old_before_the_map_fell_silent() {
+    let mut simulation = written();
+    simulation.keep_for(SECOND);
+    for _ in 0..20 {
+        assert!(simulation.hold_history(1, 0));
+        simulation.run_for(SECOND);
+    }
+    simulation.withhold(METADATA_GROUP, |_| true);
+    simulation.run_for(40 * SECOND);
+    assert!(
+        simulation.nodes().all(|node| simulation.extents_on(node).all(|it| it.kept_after == 0))
+    );
+    simulation.network.filters.clear();
+    simulation.demand_expiry_within(20 * SECOND);
+}
+
 #[test]
 fn a_hold_binds_a_node_that_it_did_not_reach_and_outlasts_restarts() {
     for restarted in [&[][..], &[2], &[1, 2]] {

@@ -49,10 +49,17 @@ impl Simulation {
         self.counts.get("replicas: handovers")
     }
 
+    /// Nor may a node begin to limp. Its groups then hold elections, which do not count as handovers.
     #[track_caller]
     pub(super) fn demand_no_handover(&mut self, duration: Micros) {
         let before = (self.handovers(), self.latest_map().version());
-        self.run_for(duration);
+        let limps = |it: &Simulation, node| {
+            let view = it.running(node).and_then(|it| it.view.as_deref());
+            view.is_some_and(|it| it.symptom().is_some())
+        };
+        let well = Vec::from_iter(self.nodes().filter(|&node| !limps(self, node)));
+        let has_begun = self.run_until(duration, |it| well.iter().any(|&node| limps(it, node)));
+        assert!(!has_begun, "a node has begun to limp");
         assert_eq!((self.handovers(), self.latest_map().version()), before);
     }
 }

@@ -192,6 +192,22 @@ fn a_payment_whose_coordinator_dies_after_answering_is_finished_within_two_secon
 }
 
 #[test]
+fn a_successor_waits_for_a_silent_group_since_the_client_may_have_been_answered() {
+    let mut simulation = market(0);
+    let coordinator = simulation.nodes_of(0)[0];
+    let payee = simulation.group_where(|nodes| !nodes.contains(&coordinator));
+    simulation
+        .withhold_steps(move |from, it| from == coordinator && matches!(it, Step::Decide(..)));
+    simulation.withhold_steps(|_, it| matches!(it, Step::QueryStatus(_)));
+    let payment = simulation.ask(transfer(0, payee, 7, None));
+    assert!(matches!(simulation.outcome_within(SECOND, payment), Outcome::Done(_)));
+    simulation.begin_absence(Absence::Down(coordinator));
+    simulation.run_for(70 * SECOND);
+    assert!(simulation.oracle.has_unfinished(0), "it has decided without the payee's vote");
+    simulation.demand_balanced_books();
+}
+
+#[test]
 fn a_decision_is_kept_for_as_long_as_a_group_cannot_be_told_of_it() {
     let mut simulation = market(0);
     let coordinator = simulation.nodes_of(0)[0];

@@ -226,6 +226,19 @@ fn another_holders_credit_for_the_same_request_is_left_out_after_an_unconfirmed_
 
 /// Bug 762.
 #[test]
+fn so_is_the_leg_of_an_intent_that_commits_after_an_unconfirmed_credit() {
+    for (is_unconfirmed, expected) in [(true, 11), (false, 12)] {
+        let mut group = shop();
+        group.header.time = 200;
+        group.step(prepare(150, [Op::add("balance", 1, None)]));
+        group.step(last_deposit(ID, 150, is_unconfirmed));
+        group.step(Step::Resolve(attempt(150), Some(Counted { time: 200, vote: 200 })));
+        assert_eq!(balance(&mut group), expected);
+    }
+}
+
+/// Bug 762.
+#[test]
 fn an_unconfirmed_credit_is_left_out_if_its_request_was_credited_just_before_and_has_settled() {
     let mut group = shop();
     group.step(deposit((99, 200), &[150], false));
