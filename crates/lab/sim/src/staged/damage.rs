@@ -10,7 +10,7 @@ use crate::{
     world::{Absence, Damage, Step},
 };
 use quillmark_forced_recovery::Recovery;
-use quillmark_integrity::Standing;
+use quillmark_integrity::{Standing, spare::may_surrender};
 use quillmark_ledger::Flaw;
 use quillmark_model::{Body, Data, NodeId, section};
 use quillmark_replica::{Limits, Task};
@@ -303,5 +303,23 @@ fn a_sole_survivor_reads_nothing_from_a_draft_that_it_has_yet_to_make_again() {
         let is_answered =
             |it: &Simulation| reads.iter().any(|&read| it.oracle.history.is_complete(read));
         assert!(simulation.run_until(SERVICE_TIMEOUT, is_answered));
+    }
+}
+
+/// No read has met the damage, so only a proof of that copy can find it.
+#[test]
+fn a_full_node_surrenders_no_copy_beside_one_with_unseen_damage() {
+    for is_damaged in [false, true] {
+        let mut simulation = Simulation::vulnerable(0, |_| {});
+        let [leader, full, other] = simulation.nodes_of(0)[..] else { panic!("there are three") };
+        simulation.starve(0, full);
+        assert!(simulation.takes_write(0, 0, SECOND));
+        simulation.run_for(SECOND);
+        if is_damaged {
+            simulation.spoil(other, section::NUMBERS, None, Some("555"));
+        }
+        let snapshot = simulation.describe_copy(leader, 0).unwrap();
+        let ruling = simulation.rule_on(full, 0, |own, rest| may_surrender(own, &snapshot, rest));
+        assert_eq!(ruling, Some(!is_damaged));
     }
 }

@@ -361,6 +361,34 @@ fn a_revived_group_takes_no_write_alone_even_in_its_first_turn_after_a_restart()
     }
 }
 
+/// Here the metadata group survives, so the survivor can date writes, and nothing else keeps it from proposing them.
+#[test]
+fn nor_does_it_take_those_that_were_waiting_when_it_was_revived() {
+    for (place, restarts) in (0..3).flat_map(|place| [(place, false), (place, true)]) {
+        let mut simulation = Simulation::calm(0, 7, 35);
+        let metadata = simulation.nodes_of(METADATA_GROUP);
+        let group =
+            simulation.group_where(|it| it.iter().filter(|it| metadata.contains(it)).count() <= 1);
+        let mut lost = simulation.nodes_of(group);
+        let survivor = lost.remove(place);
+        simulation.withhold(group, |_| true);
+        simulation.lose(&lost);
+        for _ in 0..2 {
+            if restarts {
+                simulation.crash(survivor);
+            }
+            for delay in (0..5 * SECOND).step_by(200) {
+                let deposit = Deposit { amount: 1, padding: 0, has_id: false };
+                let write = simulation.begin_operation(group, Some(deposit), 10 * SECOND);
+                simulation.event_queue.after(delay, Event::Attempt(write, survivor));
+            }
+            simulation.run_for(100 * MILLISECOND);
+            simulation.recover_once();
+            assert!(simulation.answers_read(group, survivor));
+        }
+    }
+}
+
 /// The original is the only voter that it knows of, so no member could tell it of its clone.
 #[test]
 fn a_survivor_answers_no_read_once_its_clone_has_gone_on() {
