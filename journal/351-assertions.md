@@ -22,3 +22,5 @@ Nothing is stored until two copies agree, but they agree on any bug in the rules
 
 None was broken in 4,400 seeds: 1,600 with payments in a disaster, 650 with account rules, 700 with damaged copies, 850 with payments alone, and 600 with the feed, expiry or wrong clocks.
 A plain write pays one comparison on each replica.
+
+A second, model-made reading tried to reach each of them by a client's input, by entries of 0.3.1, by a restore, by one damaged replica and after a forced recovery. It found no way.

@@ -2214,6 +2214,7 @@ The test of a damaged learner ([bug 792](../bugs/792-learner-test-timed-out.md))
 | A group that has been moved can be moved back on a full map. | It demands the same, of a map that is beyond the limit. |
 
 It also checks which groups a move takes along, and which it reports. So it is as strict.
+
 ## Late legs
 
 | Change | Why |
@@ -2223,3 +2224,24 @@ It also checks which groups a move takes along, and which it reports. So it is a
 | For such a decision it demands every leg once, even where the vote is lost. A missing leg is excused if it has a condition and no add, if an earlier attempt has made it, or if either group has no copy left. | The demand is new. The excuses are the cases in which the product makes no late leg. The last did not excuse a voted leg before. |
 | A leg may be missing at its attempt's time if a revived home has lost that attempt, and the account has the credit of a payment of the same request that the home has kept. | That is the fix of bug 762. The check of credits still demands exactly one. |
 | Each seed with payments that recovers from its disaster ends with a repair, after which its money must sum to zero unless history has expired. | It is new. It runs after all other checks, so no seed changes its course for it. |
+
+## A second reading of the changes since 38db32a7
+
+This reading is model-made, by a model that wrote none of these changes. For the commits that only rename, a script compared the tokens of each test and of the simulator, with names, strings and comments left out.
+No number, operator or assertion differed. It would not see one name or string put for another. No commit lowered the number of tests, and none ignores another.
+
+| Change | Verdict |
+|---|---|
+| The test of bug 792 waits for the learner's copy before it damages it. 0a0e8609 | It is as strict. It counts snapshots from a later moment, so an earlier one can no longer satisfy it. Its one wait is now two, each with the usual limit against a hang. |
+| The planner's test of scattered moves makes 31 moves, and not 30. 8f4af0ec | That is right, since the old test made one and then up to 30. |
+| The same test moved back one group on a full map, where the old one moved back a whole scattered move. 247d2d29 | **It was weaker.** It now does both, and passes. It still puts no bound on how far moves that finish take the map beyond its limit, and neither did the old one. |
+| The check of legs allows any leg of a reconciled decision at a later time. fcf84678 | It is justified by bug 900, and a leg that is made twice still fails. It is looser for legs that are no credits, and stricter in demanding a reconciliation and in covering lost votes. |
+| That check excuses a missing leg of a reconciled decision if either group is lost, if an earlier attempt has made it, or if it has a condition and no add. | **It is weaker** for voted legs, but these are the cases in which the product promises no leg. The last excuse does not ask whether the condition had failed, so only tests outside this check can see such a leg wrongly dropped. An earlier change that has expired counts as made. |
+| That check excuses a leg whose account has the credit of another attempt, which the revived home has kept. a2609b9d | It is justified by bug 762. It applies only if the home was revived and has lost this attempt. |
+| The test of a voter's debit demands both legs, where it demanded neither. | It is stricter, since it now runs the check of legs too. |
+| The check of the audit and the reading of statements were divided into smaller functions. 43baeafc | They demand the same. The repair that follows them is not held to a sum of zero in any seed in which a transaction's history has expired. |
+| The seeds from 9,490 million ask the home last. | No pinned seed lies among them. |
+| The long checks share half of their seeds among 20 kinds, and not 13. 2134be27 | They cover more, and give each earlier kind a third fewer seeds. The kind from 9,490 million is not among them. |
+| A stream that exceeds the feed's memory runs alone, where it was refused. 2c4a2a78 | The promise changed, and the test is newer than 38db32a7. It still demands a refusal, now of a second stream. |
+| The test of 0.3.1's moves waits for them to end, where it demanded that at once. 518db318 | It is newer than 38db32a7, and nothing promises that they end by then. It still demands that all do. |
+| The crashes of the migration's test became a function, and other tests follow new fields and one new call. | They are as strict. |

@@ -247,4 +247,8 @@ fn scattered_moves_go_on_within_as_many_spans_as_a_node_has_memory_for() {
     }
     assert_eq!(cluster.run(moving(&[untouched + 256], 1, 4)), Err(Refused::TooManySpans));
     cluster.run(moving(&[untouched], 4, 1)).unwrap();
+
+    let (first, version) = moves.swap_remove(0);
+    cluster.run(Command::Done(first.iter().map(|&it| (it, version)).collect())).unwrap();
+    cluster.run(moving(&first, 4, 1)).unwrap();
 }
