@@ -23,4 +23,4 @@ The advice dated from before currencies. It also said that the missing leg is st
 
 ## Cost
 
-One more call for administrators, which adds to an account outside any transaction. A cluster that has never had a forced recovery refuses it.
+One more call for administrators, which adds to an account outside any transaction. A cluster refuses it unless it has had a forced recovery, a restore or the acceptance of a damaged copy.

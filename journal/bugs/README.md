@@ -590,3 +590,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 920 | [Dates went wrong when most nodes restarted during a jump of the clocks](920-dates-after-most-members-restart.md) | promise corrected | None | None |
 | 910 | [The `init` of 0.3 could not bootstrap nodes of 0.4](910-old-init-is-refused.md) | fixed | `an_init_that_names_no_number_of_replicas_means_three` | None |
 | 880 | [A node whose writes took 8 to 50 ms refused a load that it had the cores for](880-refusals-with-idle-cores.md) | fixed | `so_does_a_busy_node_that_is_only_a_little_slow` | Probing at any delay |
+| 950 | [`audit --repair` made a credit twice if its page of history was lost](950-repair-trusts-damaged-history.md) | fixed | `a_leg_of_which_only_the_history_is_lost_is_neither_made_again_nor_taken_for_undone` | Such groups, and restored history, are left to the operator |
+| 951 | [`audit --repair` could reverse a late leg in a restored cluster](951-restored-late-leg-is-reversed.md) | fixed, but for an idle cluster | `only_a_transaction_that_is_later_than_all_doubtful_history_is_repaired` | As for 950 |

@@ -2243,5 +2243,5 @@ No number, operator or assertion differed. It would not see one name or string p
 | The seeds from 9,490 million ask the home last. | No pinned seed lies among them. |
 | The long checks share half of their seeds among 20 kinds, and not 13. 2134be27 | They cover more, and give each earlier kind a third fewer seeds. The kind from 9,490 million is not among them. |
 | A stream that exceeds the feed's memory runs alone, where it was refused. 2c4a2a78 | The promise changed, and the test is newer than 38db32a7. It still demands a refusal, now of a second stream. |
-| The test of 0.3.1's moves waits for them to end, where it demanded that at once. 518db318 | It is newer than 38db32a7, and nothing promises that they end by then. It still demands that all do. |
+| The test of 0.3.1's moves waits for them to end, where it demanded that at once. 518db318 | It is newer than 38db32a7, and a node may hear of its removal just after the cluster has settled. It still demands that all end. |
 | The crashes of the migration's test became a function, and other tests follow new fields and one new call. | They are as strict. |

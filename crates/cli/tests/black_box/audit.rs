@@ -1,10 +1,14 @@
 //! What `cluster recover` does to payments, and how `audit` finds that.
 
-use crate::harness::{Cluster, GROUPS, account_in, until};
+use crate::backup::replace;
+use crate::harness::{Cluster, GROUPS, account_in, scratch, until};
 use crate::revival::destroy;
+use crate::scrub::await_all_alike;
 use crate::transactions::{post, transact};
 use quillmark_client::{Leg, Op, Transfer};
-use quillmark_proto::{Change, KeyChange, ListSurvivorsRequest, MakeLateLegRequest};
+use quillmark_proto::{
+    Change, InjectFaultRequest, KeyChange, ListSurvivorsRequest, MakeLateLegRequest,
+};
 
 /// An account in a group that these nodes hold, and that the first of them leads.
 fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String) {
@@ -56,6 +60,41 @@ async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_grou
     assert_eq!(cluster.shell("audit --repair --yes").await.succeeds(), "");
     assert_eq!(client.get(shop.clone(), "balance").await.unwrap(), Some("35".into()));
     assert_eq!(cluster.shell("trial-balance").await.succeeds(), "0\n");
+}
+
+/// Bug 950.
+#[tokio::test]
+async fn a_leg_of_which_only_the_history_is_lost_is_neither_made_again_nor_taken_for_undone() {
+    let cluster = Cluster::start_with(3, &["--scrub-every=0s", "--allow-fault-injection"]).await;
+    let [payer, shop, other_payer, other_shop] = [0, 1, 2, 3].map(|it| account_in(it, "party"));
+    for (from, to) in [(&payer, &shop), (&other_payer, &other_shop)] {
+        cluster.client.transact([post(from, -5, None), post(to, 5, None)], "").await.unwrap();
+    }
+    assert_eq!(cluster.shell("audit").await.succeeds(), "");
+    for group in [1, 2] {
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+        for node in 1..=3 {
+            let fault = InjectFaultRequest { drop_page_group: Some(group), ..<_>::default() };
+            cluster.inject(node, fault).await;
+        }
+        cluster.shell(&format!("cluster mend {group} --accept --yes")).await.succeeds();
+        await_all_alike(&cluster, &[1, 2, 3], group).await;
+    }
+    let changes_nothing = async |cluster: &Cluster| {
+        let repair = cluster.shell("audit --repair --yes").await;
+        for account in [&shop, &other_shop] {
+            let balance = cluster.client.get(account.clone(), "balance").await.unwrap();
+            assert_eq!(balance, Some("5".into()), "{}", repair.stdout());
+        }
+        repair.fails_with("2 transactions are not whole");
+    };
+    changes_nothing(&cluster).await;
+
+    let directory = scratch();
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    changes_nothing(&cluster).await;
 }
 
 /// Bug 901.

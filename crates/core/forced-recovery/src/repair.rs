@@ -35,6 +35,10 @@ pub enum Gap {
     UnknownLeg,
     #[error("a leg that is left has put or deleted keys, or changed a hold, which is not undone")]
     LastingLeg,
+    #[error(
+        "its history has been restored, or accepted with damage, and so may not show a leg that was made"
+    )]
+    DoubtfulHistory,
 }
 
 impl Repair {
@@ -55,6 +59,24 @@ impl Repair {
             Repair::completion(remains)
         } else {
             Repair::reversal(remains)
+        }
+    }
+
+    /// The accounts whose histories must be complete, for the repair of these `remains` to be right.
+    pub fn grounds(remains: &[Change]) -> impl Iterator<Item = &[u8]> {
+        let named = remains.iter().flat_map(|it| [&it.account, &it.first_account]);
+        let listed = remains.iter().flat_map(|it| &it.legs).map(|it| &it.account);
+        named.chain(listed).map(|it| &it[..]).filter(|it| !it.is_empty())
+    }
+
+    /// Gives it up if those histories may lack changes `through` a time that concerns it. A leg that seems
+    /// to be missing may then have been made, and one that seems to be alone may have been made late.
+    pub fn unless_doubtful(self, remains: &[Change], through: u64) -> Repair {
+        let is_doubtful =
+            |it: &Change| through > 0 && it.time <= through.saturating_add(RESENT_WITHIN_NANOS);
+        match !self.changes.is_empty() && remains.iter().any(is_doubtful) {
+            true => Repair::left_for(Gap::DoubtfulHistory),
+            false => self,
         }
     }
 
@@ -227,6 +249,22 @@ mod tests {
         assert_eq!(Repair::of(&[capture], 0).changes.len(), 2);
         let reservation = listing(post("payer", TIME, 0), [Some(0), Some(-5), Some(0)]);
         assert_eq!(Repair::of(&[reservation], 0), Repair::left_for(Gap::UnknownLeg));
+    }
+
+    /// Bugs 950 and 951.
+    #[test]
+    fn only_a_transaction_that_is_later_than_all_doubtful_history_is_repaired() {
+        for remains in [[payer()], [post("shop", TIME, 7)]] {
+            let given = |through| Repair::of(&remains, 0).unless_doubtful(&remains, through);
+            for through in [0, TIME - RESENT_WITHIN_NANOS - 1] {
+                assert!(!given(through).changes.is_empty());
+            }
+            for through in [TIME - 1, u64::MAX] {
+                assert_eq!(given(through), Repair::left_for(Gap::DoubtfulHistory));
+            }
+            let grounds = Vec::from_iter(Repair::grounds(&remains));
+            assert!(grounds.contains(&&b"payer"[..]) && grounds.contains(&&b"shop"[..]));
+        }
     }
 
     #[test]

@@ -15,8 +15,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quillmark_backup::Audited;
 use quillmark_client::Client;
 use quillmark_forced_recovery::Repair;
-use quillmark_proto::{Change, MakeLateLegRequest};
-use std::time::Duration;
+use quillmark_proto::{Change, InspectCopyRequest, MakeLateLegRequest, copy_report::Standing};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 
 const ORDERS_AT_ONCE: usize = 8;
@@ -29,22 +32,21 @@ const STAKES: &str = "Each of these is added now, under its transaction's reques
 
 pub(super) async fn run(asked: u64, yes: bool, target: &Target) -> Result<()> {
     let (mut through, mut audited) = read(asked, target).await?;
-    let mut orders = Vec::new();
-    for (_, repair) in repairs(&audited) {
+    let (client, mut orders) = (target.connect().await?, Vec::new());
+    for (_, repair) in repairs(&audited, &client, target).await? {
         let verb = if repair.is_reversal { "reverse" } else { "complete" };
         repair.changes.iter().for_each(|it| println!("{verb} {}", change::line(it)));
         orders.extend(repair.changes);
     }
     if !orders.is_empty() {
         confirm(STAKES, yes)?;
-        let client = target.connect().await?;
         let made = stream::iter(orders).map(|it| make(it, &client, target));
         let made = made.buffer_unordered(ORDERS_AT_ONCE).try_collect::<()>().await;
         made.context("some legs may not have been made, so give this command again")?;
         (through, audited) = read(asked, target).await?;
     }
     let mut left = 0;
-    for (remains, Repair { changes, gap, .. }) in repairs(&audited) {
+    for (remains, Repair { changes, gap, .. }) in repairs(&audited, &client, target).await? {
         let why = match gap {
             _ if !changes.is_empty() => {
                 "a key holds no number that its amount fits, or its other legs are before the history that was read".into()
@@ -65,16 +67,59 @@ pub(super) async fn run(asked: u64, yes: bool, target: &Target) -> Result<()> {
     Ok(())
 }
 
-fn repairs(audited: &Audited) -> impl Iterator<Item = (&[Change], Repair)> {
-    audited.incomplete.iter().map(|it| (&it[..], Repair::of(it, audited.after)))
+async fn repairs<'a>(
+    audited: &'a Audited,
+    client: &Client,
+    target: &Target,
+) -> Result<Vec<(&'a [Change], Repair)>> {
+    let map = client.map();
+    let groups_of = |remains| Repair::grounds(remains).map(|it| map.group_of(it));
+    let all = audited.incomplete.iter().map(|it| (&it[..], Repair::of(it, audited.after)));
+    let due = all.clone().filter(|it| !it.1.changes.is_empty());
+    let groups = BTreeSet::from_iter(due.flat_map(|it| groups_of(it.0)));
+    let ask = async |group| anyhow::Ok((group, doubtful_through(group, client, target).await?));
+    let doubts: BTreeMap<_, _> =
+        stream::iter(groups).map(ask).buffer_unordered(ORDERS_AT_ONCE).try_collect().await?;
+    let judge = |(remains, repair): (&'a [Change], Repair)| {
+        let through = groups_of(remains).filter_map(|it| doubts.get(&it).copied()).max();
+        (remains, repair.unless_doubtful(remains, through.unwrap_or(0)))
+    };
+    Ok(all.map(judge).collect())
+}
+
+/// The time up to which a group's history may lack changes, by its leader's copy or by two others.
+async fn doubtful_through(group: u64, client: &Client, target: &Target) -> Result<u64> {
+    let (request, deadline) =
+        (InspectCopyRequest { group, ..<_>::default() }, Instant::now() + PATIENCE);
+    loop {
+        let mut earlier = None;
+        for node in nodes_for(group, client) {
+            let asked = target.ask(client, node, async |it| it.admin().inspect_copy(request).await);
+            let Ok(copy) = asked.await else { continue };
+            if copy.index > 0 && copy.standing() == Standing::Serving {
+                if copy.leads || earlier.is_some() {
+                    return Ok(copy.doubtful_through.max(earlier.unwrap_or(0)));
+                }
+                earlier = Some(copy.doubtful_through);
+            }
+        }
+        ensure!(Instant::now() < deadline, "the copies of group {group} do not answer");
+        sleep(POLL).await;
+    }
+}
+
+/// All of them, beginning with those that the map gives the group.
+fn nodes_for(group: u64, client: &Client) -> Vec<u32> {
+    let map = client.map();
+    let likely = map.nodes_of(group);
+    let others = map.nodes().iter().map(|it| it.id).filter(|it| !likely.contains(it));
+    likely.iter().copied().chain(others).collect()
 }
 
 /// Only the leader of the account's group takes the order, and a repeat does nothing.
 async fn make(change: Change, client: &Client, target: &Target) -> Result<()> {
-    let (map, deadline) = (client.map(), Instant::now() + PATIENCE);
-    let likely = map.nodes_of(map.group_of(&change.account));
-    let others = map.nodes().iter().map(|it| it.id).filter(|it| !likely.contains(it));
-    let nodes = Vec::from_iter(likely.iter().copied().chain(others));
+    let nodes = nodes_for(client.map().group_of(&change.account), client);
+    let deadline = Instant::now() + PATIENCE;
     let (order, mut failure) =
         (MakeLateLegRequest { change: Some(change) }, anyhow!("no node answers"));
     while Instant::now() < deadline {

@@ -23,6 +23,7 @@ pub(crate) fn inject(node: &Node, request: InjectFaultRequest) -> Result<(), Sta
         (request.garble_group, Fault::Garble),
         (request.malform_group, Fault::Malform),
         (request.drop_group, Fault::Drop),
+        (request.drop_page_group, Fault::DropPage),
         (request.stale_group, Fault::Stale),
         (request.miscache_group, Fault::Miscache),
         (request.misfilter_group, Fault::Misfilter),

@@ -27,6 +27,8 @@ pub enum Fault {
     Malform,
     /// Drops the last entry.
     Drop,
+    /// Drops the last page of history.
+    DropPage,
     /// Loses the next change to an entry or a number that exists, so that its older version stays.
     Stale,
     /// Has the cache of numbers hold one too many for the last number.
@@ -70,6 +72,7 @@ impl State {
         let section = match fault {
             Fault::Malform => section::OUTCOMES,
             Fault::Miscache => section::NUMBERS,
+            Fault::DropPage => section::HISTORY,
             _ => section::ENTRIES,
         };
         let number =
@@ -87,7 +90,7 @@ impl State {
                 value.pop();
                 set(&key, Some(value));
             }
-            (Fault::Drop, Some((key, _))) => set(&key, None),
+            (Fault::Drop | Fault::DropPage, Some((key, _))) => set(&key, None),
             (Fault::Misfilter, Some((key, _))) => {
                 _ = faults.hidden.lock().insert((group, copy, key))
             }
