@@ -250,7 +250,7 @@ How the promises were checked, and what each check found.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
 - [The simulator for 0.3](checks/simulator-for-0.3.md). Its seeds, the planted bugs and the model, with four fixes and two failures that are open.
-- [All the planted bugs](checks/planted-bugs.md). What caught each, and five that the checks had stopped catching.
+- [All the planted bugs](checks/planted-bugs.md). What caught each in 0.4 and in 0.3.1, and those that the checks had stopped catching.
 - [Independent check](checks/independent-check.md). Reviewers who had not written the node checked it with recorders of their own.
 - [The independent check of 0.4](checks/independent-check-0.4.md). A model-made check of 17 promises over millions of writes, with wrong clocks, floods, holds and rules.
 - [Recovery model](checks/recovery-model.md). An exhaustive model of the recovery rule, and the lost writes that it found.

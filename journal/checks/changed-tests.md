@@ -2245,3 +2245,11 @@ No number, operator or assertion differed. It would not see one name or string p
 | A stream that exceeds the feed's memory runs alone, where it was refused. 2c4a2a78 | The promise changed, and the test is newer than 38db32a7. It still demands a refusal, now of a second stream. |
 | The test of 0.3.1's moves waits for them to end, where it demanded that at once. 518db318 | It is newer than 38db32a7, and a node may hear of its removal just after the cluster has settled. It still demands that all end. |
 | The crashes of the migration's test became a function, and other tests follow new fields and one new call. | They are as strict. |
+
+## After the planted bugs of 0.4
+
+| Change | Why |
+|---|---|
+| `demand_no_handover` also demands that no node begins to limp. Its durations, seeds and earlier assertion are the same. | It had [overlooked that](../bugs/945-tests-overlook-a-limping-node.md). It is stricter. |
+| The planted bug `refuse-writes-on-arrival` lets the steps that end a payment pass, as the product does. | It had been [caught for refusing those](planted-bugs.md), and not for its bug. |
+| The planted bug `intent-follows-unconfirmed-credit` is now the ledger's. | A new test of the ledger catches it. The simulator's test does too. |
