@@ -13,11 +13,13 @@ A backup has the leg's change and not that record, so a restored cluster would h
 
 The repair leaves alone what a restore has brought, as for [bug 950](950-repair-trusts-damaged-history.md).
 
+The first fix took the restored history to end with the last deadline of any write in the backup. A late leg has no deadline, so the restore now records the backup's own time if that is later.
+
 ## What remains
 
-The end of the restored history is taken to be two minutes after the last deadline of any write in the backup. A late leg has no deadline. So one is still exposed if it was made after that,
-and the cluster took no write with an id between it and the backup. The same holds if ledger time ran that far ahead of the clocks.
+That time is capped by the clock, since it also refuses writes. So a late leg is still exposed if ledger time was over two minutes ahead of the clocks at the restore,
+and a later `audit --repair` begins between that leg and its transaction. The command lists each reversal and asks first. A mark on the late leg's change would end this, and was not built.
 
 ## Test
 
-`only_a_transaction_that_is_later_than_all_doubtful_history_is_repaired`, and the second half of the test of bug 950.
+`only_a_transaction_that_is_later_than_all_doubtful_history_is_repaired`, `restored_history_is_doubtful_through_its_last_change_even_if_that_had_no_deadline`, and the second half of the test of bug 950.

@@ -7,7 +7,7 @@ use crate::scrub::await_all_alike;
 use crate::transactions::{post, transact};
 use quillmark_client::{Leg, Op, Transfer};
 use quillmark_proto::{
-    Change, InjectFaultRequest, KeyChange, ListSurvivorsRequest, MakeLateLegRequest,
+    Change, InjectFaultRequest, KeyChange, ListSurvivorsRequest, MakeLateLegRequest, Request,
 };
 
 /// An account in a group that these nodes hold, and that the first of them leads.
@@ -191,4 +191,23 @@ async fn lists_intents(has_crashed: bool) {
         audit.stdout().lines().map(|it| serde_json::from_str::<serde_json::Value>(it).unwrap());
     let lone: i64 = changes.map(|it| it["keys"][0]["delta"].as_i64().unwrap()).sum();
     assert_eq!(sum, format!("{lone}\n"));
+}
+
+/// Bug 951. A write without an id has no deadline, and nor has a late leg.
+#[tokio::test]
+async fn restored_history_is_doubtful_through_its_last_change_even_if_that_had_no_deadline() {
+    let cluster = Cluster::start_with(3, &["--allow-writes-without-id"]).await;
+    let (account, ops) = (account_in(1, "shop").into(), vec![Op::add("balance", 5, None)]);
+    let write = Request { account, ops, ..<_>::default() };
+    let reply = cluster.connect(1).await.ledger().execute(write).await.unwrap().into_inner();
+    assert!(reply.time > 0, "{reply:?}");
+
+    let directory = scratch();
+    cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
+    let cluster = replace(cluster, 3, GROUPS).await;
+    cluster.shell(&format!("restore {}", directory.path().display())).await.succeeds();
+    for node in 1..=3 {
+        let covers_it = async || cluster.copy(node, 1).await.doubtful_through >= reply.time;
+        until("its history is doubtful", covers_it).await;
+    }
 }

@@ -87,7 +87,11 @@ pub async fn restore(
     tally: &Tally,
 ) -> Result<Restored> {
     let Verified { ref name, ref backup, retention, resendable_until_unix_micros, .. } = *verified;
-    let lock = RestoreLock::take(reader, name, resendable_until_unix_micros).await?;
+    // `audit --repair` takes this for the end of the restored history, some of which had no deadline.
+    // A time that has passed refuses no write.
+    let cut_unix_micros = verified.time.div_ceil(1_000).min(unix_micros());
+    let until = resendable_until_unix_micros.max(cut_unix_micros);
+    let lock = RestoreLock::take(reader, name, until).await?;
     let whole = async {
         if !lock.was_loaded() {
             load(reader, &lock, verified, tally).await?;

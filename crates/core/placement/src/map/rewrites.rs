@@ -26,7 +26,8 @@ impl Map {
         self.restore_edits() % 2 == 1
     }
 
-    /// The latest deadline of a write that came with a restore, and so without its id. 0 if there is none.
+    /// The latest deadline of a write that came with a restore, and so without its id, or the backup's time
+    /// if that is later. 0 if there is none.
     pub fn resendable_until_unix_micros(&self) -> u64 {
         self.rebalancer.rewrites.resendable_until_unix_micros
     }

@@ -131,7 +131,7 @@ pub(crate) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> O
         shelved: node.state.legacy().shelved(group).len() as u32,
         ..quillmark_integrity::describe(applied)
     };
-    // A backup does not say whether its history is complete. No write in it is later than its last deadline.
+    // A backup does not say whether its history is complete. No change in it is later than this.
     let restored =
         node.view.load().as_ref().map_or(0, |it| it.map().resendable_until_unix_micros());
     report.doubtful_through = report.doubtful_through.max(restored.saturating_mul(1_000));
