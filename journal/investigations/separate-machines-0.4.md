@@ -13,3 +13,5 @@ Every answer is checked, and [the usual rule](../checks/disturbed-runs.md) says 
 
 The first run of question 1 collapsed with filters missing from memory. That raised a sixth question: does the same storm hold with twice the memory?
 The second attempt was spoilt by a fault of the script. So it is asked again, beside a seventh: do the changes to admission and to the pace of moves cure the collapse?
+
+The first run of question 5 stopped the cluster, and its answers could not be read back. An eighth question follows: is one zone lost and regained in time if the metadata group's five members have machines of their own?
