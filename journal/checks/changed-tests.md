@@ -2253,3 +2253,6 @@ No number, operator or assertion differed. It would not see one name or string p
 | `demand_no_handover` also demands that no node begins to limp. Its durations, seeds and earlier assertion are the same. | It had [overlooked that](../bugs/945-tests-overlook-a-limping-node.md). It is stricter. |
 | The planted bug `refuse-writes-on-arrival` lets the steps that end a payment pass, as the product does. | It had been [caught for refusing those](planted-bugs.md), and not for its bug. |
 | The planted bug `intent-follows-unconfirmed-credit` is now the ledger's. | A new test of the ledger catches it. The simulator's test does too. |
+
+A second, model-made reading compared `demand_no_handover` with that of 38db32a7, and found it stricter. It stops early only to fail, and otherwise runs for the whole duration, rounded up to 10 ms, before the same assertion.
+The new demand looks every 10 ms, and leaves out nodes that limp when it begins. Elections for other reasons are still not counted.
