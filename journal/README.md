@@ -158,7 +158,6 @@ Older entries name files and flags as they were then, and `inf` in a table means
 146. [Moves that do not get on](146-moves-that-do-not-get-on.md).
 147. [Memory for oversized writes, and erasing entries](147-oversized-writes-and-erasure.md).
 148. [The seeds that 0.3.0 left failing](148-four-seeds.md).
-149. [One interval, and leases](149-one-interval.md).
 149. [One interval, and leases](149-one-interval.md). Entry 165 has replaced both.
 150. [Room to finish what was let in](150-room-to-finish.md).
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).

@@ -553,11 +553,8 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 703 | [A late copy of `Open` brought back a standing prepare that had been recovered](703-late-opening.md) | fixed | `a_late_copy_of_its_opening_does_not_bring_back_a_prepare_that_was_recovered` | A group that takes over a second for a step gives none |
 | 730 | [The guide's recipe let an expired hold be captured](730-an-expired-hold-was-captured.md) | fixed | `a_hold_expires_at_its_very_time_with_no_write` | |
 | 731 | [A trial balance added dollars to yen](731-a-trial-balance-netted-currencies.md) | fixed | `a_trial_balance_never_adds_one_currency_to_another` | None |
-| 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | open | `they_do_so_if_they_are_made_just_after_the_return` | |
-| 704 | [A standing prepare's recovery waits for a group whose only living replica is empty](704-sweep-waits-for-an-empty-replica.md) | open | None | |
 | 840 | [`cluster recover` completes a payment's debit and fee, but not its warm merchant's credit](840-warm-merchant-gets-no-late-credit.md) | fixed | `a_warm_merchant_is_credited_for_a_payment_that_only_a_revival_commits` | The merchant's name and about 12 bytes in each such payment's history |
 | 841 | [The guarantees said that a revived payer loses a payment whole](841-payment-not-lost-whole.md) | fixed | None, since only the text was wrong | None |
-| 705 | [`cluster recover` does not list a payment that it debits without its credits](705-revived-payer-debits-alone.md) | open | None | |
 | 750 | [Writes are dated ahead for a minute after most clocks have returned from a long jump](750-dates-stay-ahead-after-a-return.md) | fixed | `they_do_so_if_they_are_made_just_after_the_return` | A jump back to an error that was once corrected is followed at once |
 | 751 | [A mark takes an idle cluster's ledger time along with a long jump of most clocks](751-a-mark-follows-a-jump.md) | fixed | `they_do_so_if_they_are_made_a_minute_after_such_a_jump` | None |
 | 760 | [A read tells a time that no call may name](760-a-read-tells-a-counted-time.md) | fixed | `a_read_tells_no_time_that_has_only_been_counted` | None |

@@ -1,6 +1,6 @@
 # Unfinished work
 
-Each patch is a series of commits, for `zcat FILE | git am -3`. They are compressed since they link to pages that only they add. Neither has passed `.ci/run`, and neither is part of the product. Delete each once it is applied.
+The patch is a series of commits, for `zcat FILE | git am -3`. It is compressed since it links to pages that only it adds. It has not passed `.ci/run`, and is not part of the product. The store's modules have since been renamed, as [entry 359](../359-standard-words-in-storage-and-transactions.md) records.
 
 | Patch | Based on | What it holds | What it still needs |
 |---|---|---|---|
