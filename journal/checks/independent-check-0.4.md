@@ -4,6 +4,7 @@ A model made this check. It had written none of the node, and built [the recorde
 It read the code of the cluster clock only afterwards, to aim further faults at it. The handling of processes and disks follows [an earlier check](payments-under-attack.md).
 
 **It found no loss, and no wrong balance, order or cut.** One promise about dates was too strong, and has been corrected ([bug 920](../bugs/920-dates-after-most-members-restart.md)).
+**Its last run, on the final code, [printed `BROKEN`](#the-third-run-which-printed-broken).** Three transactions ran after their deadlines ([bug 922](../bugs/922-two-wrong-clocks-become-the-majority.md)), and two nodes exited unasked ([bug 921](../bugs/921-empty-disk-exits-after-a-clock-was-ahead.md)). Neither is fixed.
 
 ## Running it
 
@@ -46,7 +47,7 @@ A preloaded library shifts each node's wall clock, and routing rules in a networ
 
 ## The promises
 
-The counts are of comparisons. Every promise held in both runs. The first had the release build of 38db32a7, and the second a `quick` build of a2505326.
+The counts are of comparisons. Every promise held in the first two runs. The first had the release build of 38db32a7, and the second a `quick` build of a2505326.
 
 | Promise | How it was checked | First run | Second run |
 |---|---|---|---|
@@ -83,6 +84,29 @@ The counts are of comparisons. Every promise held in both runs. The first had th
 | The latest start, with a few clocks wrong | 0.2 s late | 0.2 s late |
 
 Fourteen earlier clusters, recorded while the check was being written, had another 2,171,634 acknowledged writes, and broke nothing.
+
+## The third run, which printed `BROKEN`
+
+It had a `quick` build of 67720940, and the machine's load average was 200 to 240. It was not repeated, and the checker was not changed. Another model, which had written none of the node, traced the failures.
+
+Seven clusters were judged in time, with 1,979,512 acknowledged writes. Fourteen of the 17 promises held, and all 24 lies were caught.
+The cluster `five` had been recorded in full, but the run's time limit ended its judging. `check.py` judged that same record afterwards. It had 438,065 more acknowledged writes, and broke one promise.
+
+| Cluster | What was reported | Whose fault | Cause |
+|---|---|---|---|
+| `clocks` | Three transactions were started 3 s after their deadlines. | The node's | Two of five clocks were wrong, and two other nodes died. The metadata group shrank to three, and the wrong clocks were its majority. See [bug 922](../bugs/922-two-wrong-clocks-become-the-majority.md), which can also spoil dates. |
+| `witness` and `five` | In each, a node exited with 1. | The node's, by design | It had once started with its clock ahead, and now started on an empty disk. One more start was enough. See [bug 921](../bugs/921-empty-disk-exits-after-a-clock-was-ahead.md). |
+| `any-clocks` | A write was dated 3.087 s ahead. | The checker's | The write ran after all nodes had restarted with wrong clocks, when dates are not promised. |
+| `witness` and `five` | `cluster wait` did not end. | The rig's | It waited for the node that had exited, which the rig starts again only after the wait. |
+| `five` | It was not judged. | The rig's | Those three minutes of waiting took it past the run's time limit. |
+
+**The date.** The checker judges every write that was *sent* before it announces a restart with wrong clocks. This write was sent 0.9 s before that, through the Rust client, and answered 6.7 s later.
+Meanwhile all four nodes had been restarted with clocks 2.7 to 3.3 s ahead, and the write's date lies after that restart. The other writes of that second were up to 3.3 s ahead too, and no write that was answered before the restart was ahead at all.
+The checker should judge such a write only against the true time plus the clocks' error. It still has this mistake.
+
+**The wait.** The rig takes `--timeout` for a limit on the whole wait, but that limits each answer. So each of its two waits ran for the 90 s after which the rig kills a command. Both clusters met no further fault after that.
+
+No failure was put down to a stall of the machine.
 
 ## The check can fail
 
