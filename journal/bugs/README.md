@@ -564,6 +564,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 830 | [Among five voters, a forgotten acknowledgement made a majority with a later one](830-forgotten-acknowledgement-among-five.md) | fixed | `a_vote_that_was_forgotten_before_the_next_was_given_elects_nobody` | A look at four boots for each acknowledgement among five |
 | 790 | [The planner can fill a disk slightly beyond four fifths](790-planner-overfills-a-disk.md) | fixed | `as_data_grows_no_disk_is_overfilled_and_the_moves_end`, with a saved case | None |
 | 935 | [No backup could be made once every key had been deleted](935-backup-of-an-emptied-cluster.md) | fixed | `a_cluster_whose_keys_have_all_been_deleted_is_backed_up` | Such a backup is a full one |
+| 936 | [The test of the Python client's map pages failed for one random draw in seven](936-test-of-map-pages-rested-on-a-draw.md) | fixed, in the test | `the_python_client_fetches_only_the_pages_of_the_map_that_it_uses` | None |
 | 820 | [On slow disks, a busy group drops a prepare that has waited for only one commit](820-prepare-dropped-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A look at a map for each step |
 | 770 | [Hot groups started slowly for half a minute after a bulk load](770-hot-groups-start-slowly.md) | fixed | `a_hot_spot_starts_as_high_as_the_slack_allows_whatever_an_earlier_spell_was_like` | None |
 | 771 | [A lane that waited for a core opened more lanes](771-lanes-open-for-want-of-cores.md) | fixed | `rounds_that_are_long_only_for_want_of_a_core_open_no_lane` | Two system calls in 20 ms |

@@ -57,6 +57,12 @@ async def start_node(node: int) -> grpc.aio.Server:
     return server
 
 
+def has_current_page(client: AsyncClient, group: int) -> bool:
+    """Without the page a client asks nodes at random, which may be right by luck."""
+    routes = client._routes()
+    return group // PAGE_GROUPS in routes._pages and list(routes._members(group)) == nodes_of(group)
+
+
 async def main() -> None:
     servers = {node: await start_node(node) for node in NODES}
     async with AsyncClient([cluster.nodes[0].client_address], timeout=50) as client:
@@ -78,7 +84,7 @@ async def main() -> None:
             for name, group in accounts.items():
                 client._routes()._hints.clear()
                 await client.get(name, "key")
-                while step == "moved" and list(client._routes()._members(group)) != nodes_of(group):
+                while step == "moved" and not has_current_page(client, group):
                     client._routes().doubt(group)
                     client._suspect_stale()
                     await asyncio.sleep(0.01)
