@@ -24,3 +24,5 @@ In a trial, the simulator held spooled appends back from the start of the lull u
 The simulator should wait for room. That changes the course of many seeds, so the pinned seeds and the planted bugs must then be checked again. The trial was not kept.
 
 A real leader also waits 2 s after a follower has ignored a spooled append, which other groups' load can still cause. That was not measured.
+
+Seed 273002322 fails with the same message and shows the same pattern of rejected appends. It was not traced further, and it passes at 38db32a7.

@@ -595,5 +595,6 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | open | None | |
 | 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | open | None; seed 263001880 shows it | None |
 | 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | open, in the simulator | None; seed 493001626 shows it | None |
+| 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |

@@ -101,7 +101,7 @@ pub(crate) fn put_value(result: &mut Vec<u8>, value: &[u8]) {
     result.string(value);
 }
 
-/// What a read says of its group's `time`. Until its first date, ledger time only counts, and no call may name such a time.
+/// What a read or an abort says of its group's `time`. Until its first date, ledger time only counts, and no call may name such a time.
 /// No write has one either, so 0 says the same.
 pub(crate) fn told(time: u64) -> u64 {
     if quillmark_proto::limits::check_time(time).is_ok() { time } else { 0 }

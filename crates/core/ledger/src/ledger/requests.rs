@@ -101,6 +101,12 @@ impl Ledger<'_> {
         true
     }
 
+    /// A write that changed nothing tells its group's time as a read does. The reply is stored, so an older entry keeps its rule.
+    #[inline(never)]
+    fn told(&self, time: u64, ending: Ending) -> u64 {
+        if ending != Ending::Changed && self.header.is_third { reply::told(time) } else { time }
+    }
+
     /// Keeps the last reply as the outcome of a write.
     pub(super) fn keep_outcome(&mut self, write: &Identity) {
         let until = &mut self.summary.resendable_until_unix_micros;
@@ -193,7 +199,8 @@ impl Ledger<'_> {
             (Ending::Changed, _) => (self.summary.version + 1, self.next_time()),
             _ => (self.summary.version, self.summary.time),
         };
-        reply::finish(&mut self.encoded, version, time);
+        let told = self.told(time, ending);
+        reply::finish(&mut self.encoded, version, told);
         let recorder = self.recorder.as_ref().filter(|_| is_kept && ending == Ending::Changed);
         let replaced = recorder.map_or(0, |it| it.changed_keys.replaced_bytes());
         let stored = write.id.map_or(0, |_| self.encoded.len());

@@ -149,6 +149,18 @@ fn a_read_tells_no_time_that_has_only_been_counted() {
     }
 }
 
+#[test]
+fn an_abort_tells_no_time_that_has_only_been_counted() {
+    for (is_third, time, told) in [(true, 22, 0), (true, 1 << 60, 1 << 60), (false, 22, 22)] {
+        let mut group = Group::default();
+        (group.header.is_third, group.header.time) = (is_third, time);
+        group.step(Step::Forget(Vec::new()));
+        let reply = group.run([Op::add("balance", -5, Some(0))]);
+        assert!(matches!(reply.outcome, Some(quillmark_proto::reply::Outcome::Aborted(_))));
+        assert_eq!(reply.time, told);
+    }
+}
+
 fn owed<const N: usize>(time: u64, ops: [Op; N]) -> OwedLeg {
     let (leg, id, first_account) = (Leg::new("shop", ops).into(), attempt(time).id, "payer".into());
     OwedLeg { leg, time, id, accounts: 2, memo: "".into(), first_account, caller: String::new() }
