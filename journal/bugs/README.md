@@ -598,3 +598,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |
+| 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck, but two damaged copies were not traced | None; seed 727037576 showed it once, on an overloaded machine | None |

@@ -2256,3 +2256,12 @@ No number, operator or assertion differed. It would not see one name or string p
 
 A second, model-made reading compared `demand_no_handover` with that of 38db32a7, and found it stricter. It stops early only to fail, and otherwise runs for the whole duration, rounded up to 10 ms, before the same assertion.
 The new demand looks every 10 ms, and leaves out nodes that limp when it begins. Elections for other reasons are still not counted.
+
+## The Python client's test of the map's pages
+
+A second, model-made reading of 7cbd42ad, the fix of [bug 936](../bugs/936-test-of-map-pages-rested-on-a-draw.md), found it **as strict**. The reading ran nothing.
+
+- The test was wrong. A client that lacks a page asks a set of nodes drawn at random, and need not fetch the page while those are right. The old wait took that for a fetched page.
+- The new wait demands the old condition and the page too. A page of the earlier version cannot satisfy it, since every group's nodes differ between the two.
+- The assertions, the steps and the limits of 50 and 55 s are the same. A client that never fetches the page now fails at the limit, and one that fetches other pages still fails the last assertion.
+- The wait itself tells the client to doubt the page, as the old one did unless the draw was lucky. So neither shows that a redirect alone makes the client fetch a page that has moved.
