@@ -16,8 +16,8 @@ The check that some group has been revived did not help, since it reads a count 
 
 ## Fix
 
-Each copy's report says up to which time its history is doubtful. That is for ever if its group has had an acceptance, which the head already counts.
-In a restored cluster it is the last deadline of any write in the backup, which the map already has. The repair leaves a transaction to the operator if any of its groups is doubtful by then.
+A group's history is doubtful for ever if it has had an acceptance, which the head already counts and each copy's report now says.
+In a restored cluster it is doubtful up to [the backup's time](951-restored-late-leg-is-reversed.md), which the map records. The repair leaves a transaction to the operator if any of its groups is doubtful by then.
 
 | Other design | Why not |
 |---|---|

@@ -589,7 +589,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 910 | [The `init` of 0.3 could not bootstrap nodes of 0.4](910-old-init-is-refused.md) | fixed | `an_init_that_names_no_number_of_replicas_means_three` | None |
 | 880 | [A node whose writes took 8 to 50 ms refused a load that it had the cores for](880-refusals-with-idle-cores.md) | fixed | `so_does_a_busy_node_that_is_only_a_little_slow` | Probing at any delay |
 | 950 | [`audit --repair` made a credit twice if its page of history was lost](950-repair-trusts-damaged-history.md) | fixed | `a_leg_of_which_only_the_history_is_lost_is_neither_made_again_nor_taken_for_undone` | Such groups, and restored history, are left to the operator |
-| 951 | [`audit --repair` could reverse a late leg in a restored cluster](951-restored-late-leg-is-reversed.md) | fixed, but for an idle cluster | `only_a_transaction_that_is_later_than_all_doubtful_history_is_repaired` | As for 950 |
+| 951 | [`audit --repair` could reverse a late leg in a restored cluster](951-restored-late-leg-is-reversed.md) | fixed | `a_late_leg_is_not_reversed_after_a_restore_though_ledger_time_is_ahead_of_the_clocks` | As for 950 |
 | 945 | [Tests that demand no handover overlooked a node that began to limp](945-tests-overlook-a-limping-node.md) | fixed, in the tests | `nodes_that_stall_together_do_not_put_out_the_one_that_runs` | None |
 | 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | open | None | |
 | 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | open | None | |

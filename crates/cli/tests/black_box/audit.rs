@@ -7,7 +7,7 @@ use crate::scrub::await_all_alike;
 use crate::transactions::{post, transact};
 use quillmark_client::{Leg, Op, Transfer};
 use quillmark_proto::{
-    Change, InjectFaultRequest, KeyChange, ListSurvivorsRequest, MakeLateLegRequest, Request,
+    Change, InjectFaultRequest, KeyChange, ListSurvivorsRequest, MakeLateLegRequest,
 };
 
 /// An account in a group that these nodes hold, and that the first of them leads.
@@ -18,9 +18,11 @@ fn account_on(cluster: &Cluster, nodes: [u32; 3], prefix: &str) -> (u64, String)
     (group, account_in(group, prefix))
 }
 
-#[tokio::test]
-async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time()
-{
+const HOUR: u64 = 3_600_000_000_000;
+
+/// A cluster in which a forced recovery has cost the shop a credit of 30, after one of 5 that it has kept.
+/// Also returns the payer, the shop, and the ledger time at the recovery, which is an hour ahead of the clocks.
+async fn lose_a_credit() -> (Cluster, [String; 2], u64) {
     let mut cluster = Cluster::start_with(5, &["--allow-fault-injection"]).await;
     let [(_, payer), (_, shop)] =
         [([2, 3, 4], "payer"), ([4, 5, 1], "shop")].map(|it| account_on(&cluster, it.0, it.1));
@@ -37,13 +39,21 @@ async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_grou
     cluster.kill(1).await;
     pay(30, "lost").await;
     assert_eq!(cluster.shell("audit").await.succeeds(), "");
-    let heard = client.now().await.unwrap().time + 3_600_000_000_000;
+    let heard = client.now().await.unwrap().time + HOUR;
     cluster.pause(4).await;
     cluster.pause(5).await;
     cluster.restart(1).await;
     destroy(&mut cluster, [4, 5]).await;
     cluster.push_ledger_time(2, heard).await;
     assert!(cluster.shell("cluster recover --yes").await.succeeds().contains("`quillmark audit`"));
+    (cluster, [payer, shop], heard)
+}
+
+#[tokio::test]
+async fn a_payment_that_a_recovery_has_cost_a_leg_is_listed_and_the_revived_group_has_a_later_time()
+{
+    let (cluster, [payer, shop], heard) = lose_a_credit().await;
+    let client = &cluster.client;
     let read = client.execute(shop.clone(), [Op::get("balance")]).await.unwrap();
     assert!(read.results[0].value == Some("5".into()) && read.time > heard, "{read:?}");
 
@@ -193,21 +203,24 @@ async fn lists_intents(has_crashed: bool) {
     assert_eq!(sum, format!("{lone}\n"));
 }
 
-/// Bug 951. A write without an id has no deadline, and nor has a late leg.
+/// Bug 951. The audit begins between the payment and its late leg, and so sees that leg alone.
 #[tokio::test]
-async fn restored_history_is_doubtful_through_its_last_change_even_if_that_had_no_deadline() {
-    let cluster = Cluster::start_with(3, &["--allow-writes-without-id"]).await;
-    let (account, ops) = (account_in(1, "shop").into(), vec![Op::add("balance", 5, None)]);
-    let write = Request { account, ops, ..<_>::default() };
-    let reply = cluster.connect(1).await.ledger().execute(write).await.unwrap().into_inner();
-    assert!(reply.time > 0, "{reply:?}");
+async fn a_late_leg_is_not_reversed_after_a_restore_though_ledger_time_is_ahead_of_the_clocks() {
+    let (cluster, [_, shop], heard) = lose_a_credit().await;
+    cluster.shell("cluster wait").await.succeeds();
+    assert!(cluster.shell("audit --repair --yes").await.succeeds().starts_with("complete "));
+    let changes_nothing = async |cluster: &Cluster| {
+        let after = heard - HOUR / 2;
+        let repair = cluster.shell(&format!("audit --repair --yes --after {after}")).await;
+        let balance = cluster.client.get(shop.clone(), "balance").await.unwrap();
+        assert_eq!(balance, Some("35".into()), "{}", repair.stdout());
+        repair.fails_with("1 transactions are not whole");
+    };
+    changes_nothing(&cluster).await;
 
     let directory = scratch();
     cluster.shell(&format!("backup {}", directory.path().display())).await.succeeds();
     let cluster = replace(cluster, 3, GROUPS).await;
-    cluster.shell(&format!("restore {}", directory.path().display())).await.succeeds();
-    for node in 1..=3 {
-        let covers_it = async || cluster.copy(node, 1).await.doubtful_through >= reply.time;
-        until("its history is doubtful", covers_it).await;
-    }
+    cluster.shell(&format!("restore --no-wait {}", directory.path().display())).await.succeeds();
+    changes_nothing(&cluster).await;
 }

@@ -24,7 +24,7 @@ pub fn describe(applied: &Applied) -> CopyReport {
         is_adopted: head.is_some_and(|it| it.is_whole()),
         has_receipt: head.is_some_and(|it| it.state_hash.is_some()),
         // Only the acceptance of a damaged copy adopts a group again.
-        doubtful_through: if head.is_some_and(|it| it.adoptions > 1) { u64::MAX } else { 0 },
+        has_accepted_damage: head.is_some_and(|it| it.adoptions > 1),
         finding: head.map_or(Finding::Malformed, |_| Finding::Unread).into(),
         ..CopyReport::default()
     }

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use quillmark_client::Error;
 use quillmark_ledger::{Load, pieces_of};
-use quillmark_proto::{limits::DEADLINE_AHEAD_MICROS, unix_micros};
+use quillmark_proto::{Retention, limits::DEADLINE_AHEAD_MICROS, unix_micros};
 use rand::seq::SliceRandom;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -87,11 +87,7 @@ pub async fn restore(
     tally: &Tally,
 ) -> Result<Restored> {
     let Verified { ref name, ref backup, retention, resendable_until_unix_micros, .. } = *verified;
-    // `audit --repair` takes this for the end of the restored history, some of which had no deadline.
-    // A time that has passed refuses no write.
-    let cut_unix_micros = verified.time.div_ceil(1_000).min(unix_micros());
-    let until = resendable_until_unix_micros.max(cut_unix_micros);
-    let lock = RestoreLock::take(reader, name, until).await?;
+    let lock = RestoreLock::take(reader, name, resendable_until_unix_micros).await?;
     let whole = async {
         if !lock.was_loaded() {
             load(reader, &lock, verified, tally).await?;
@@ -102,7 +98,9 @@ pub async fn restore(
             Some(it) => hand_over(&it.repository, reader.client.map().cluster(), takes_over).await,
             None => None,
         };
-        lock.finish(retention).await.map(|()| warning)
+        lock.finish(Retention { restored_through: verified.time, ..retention })
+            .await
+            .map(|()| warning)
     };
     match whole.await {
         Ok(warning) => Ok(Restored { resendable_until_unix_micros, warning }),

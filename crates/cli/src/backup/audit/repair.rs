@@ -77,18 +77,24 @@ async fn repairs<'a>(
     let all = audited.incomplete.iter().map(|it| (&it[..], Repair::of(it, audited.after)));
     let due = all.clone().filter(|it| !it.1.changes.is_empty());
     let groups = BTreeSet::from_iter(due.flat_map(|it| groups_of(it.0)));
-    let ask = async |group| anyhow::Ok((group, doubtful_through(group, client, target).await?));
-    let doubts: BTreeMap<_, _> =
+    let ask = async |group| anyhow::Ok((group, has_accepted_damage(group, client, target).await?));
+    let damaged: BTreeMap<_, _> =
         stream::iter(groups).map(ask).buffer_unordered(ORDERS_AT_ONCE).try_collect().await?;
+    // A backup says neither whether its history is complete, nor which of its changes were made late.
+    let restored_through = match damaged.is_empty() {
+        true => 0,
+        false => target.reader().await?.retention().await?.restored_through,
+    };
     let judge = |(remains, repair): (&'a [Change], Repair)| {
-        let through = groups_of(remains).filter_map(|it| doubts.get(&it).copied()).max();
-        (remains, repair.unless_doubtful(remains, through.unwrap_or(0)))
+        let is_damaged = groups_of(remains).any(|it| damaged.get(&it) == Some(&true));
+        let through = if is_damaged { u64::MAX } else { restored_through };
+        (remains, repair.unless_doubtful(remains, through))
     };
     Ok(all.map(judge).collect())
 }
 
-/// The time up to which a group's history may lack changes, by its leader's copy or by two others.
-async fn doubtful_through(group: u64, client: &Client, target: &Target) -> Result<u64> {
+/// Whether any part of a group's history may lack changes, by its leader's copy or by two others.
+async fn has_accepted_damage(group: u64, client: &Client, target: &Target) -> Result<bool> {
     let (request, deadline) =
         (InspectCopyRequest { group, ..<_>::default() }, Instant::now() + PATIENCE);
     loop {
@@ -98,9 +104,9 @@ async fn doubtful_through(group: u64, client: &Client, target: &Target) -> Resul
             let Ok(copy) = asked.await else { continue };
             if copy.index > 0 && copy.standing() == Standing::Serving {
                 if copy.leads || earlier.is_some() {
-                    return Ok(copy.doubtful_through.max(earlier.unwrap_or(0)));
+                    return Ok(copy.has_accepted_damage || earlier == Some(true));
                 }
-                earlier = Some(copy.doubtful_through);
+                earlier = Some(copy.has_accepted_damage);
             }
         }
         ensure!(Instant::now() < deadline, "the copies of group {group} do not answer");

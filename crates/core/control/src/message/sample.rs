@@ -215,7 +215,7 @@ fn the_wire_sample_of_restores_and_acceptances_is_current() {
     let saved = Retention::saved(5, std::time::Duration::from_secs(6), true);
     let changes = [
         Change::BeginRestore(0, 0),
-        Change::EndRestore(1, saved),
+        Change::EndRestore(1, saved, 7),
         Change::BeginAcceptance(0),
         Change::EndAcceptance(0),
     ];

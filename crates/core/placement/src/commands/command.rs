@@ -126,8 +126,9 @@ pub enum Change {
     /// Begins a restore, unless one is unfinished. It names the [`Map::restore_edits`] that its sender has seen,
     /// so that a late copy begins none, and then the backup's [`Map::resendable_until_unix_micros`].
     BeginRestore(u32, u64),
-    /// Ends an unfinished restore, in the same way. The cluster inherits the backup's retention.
-    EndRestore(u32, Retention),
+    /// Ends an unfinished restore, in the same way. The cluster inherits the backup's retention,
+    /// and records its time as [`Map::restored_through`].
+    EndRestore(u32, Retention, u64),
     /// A damaged copy of this group is about to be accepted.
     BeginAcceptance(GroupId),
     /// That group has a sound copy again.

@@ -63,7 +63,9 @@ impl MapEdit<'_> {
                     Change::KeepHistory(time) => self.map.rebalancer.retention.keep(time, false),
                     Change::NoteRecovery => self.map.rebalancer.note_recovery(),
                     Change::BeginRestore(edits, until) => self.begin_restore(edits, until)?,
-                    Change::EndRestore(edits, saved) => self.end_restore(edits, saved)?,
+                    Change::EndRestore(edits, saved, time) => {
+                        self.end_restore(edits, saved, time)?
+                    }
                     Change::BeginAcceptance(group) => self.note_acceptance(group, false)?,
                     Change::EndAcceptance(group) => self.note_acceptance(group, true)?,
                 }

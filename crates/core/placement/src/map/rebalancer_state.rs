@@ -18,6 +18,8 @@ pub(crate) struct Rebalancer {
     pub(crate) retention: Retention,
     pub(crate) rewrites: Rewrites,
     pub(crate) marks: AgeMarks,
+    /// It is not among the `rewrites`, whose encoding has been released.
+    pub(crate) restored_through: u64,
 }
 
 impl Rebalancer {
@@ -66,11 +68,40 @@ enum Encoded {
         rewrites: Rewrites,
         marks: AgeMarks,
     },
+    /// Since cluster version 11.
+    Restored {
+        paused: bool,
+        has_work: bool,
+        leader_zones: BTreeSet<String>,
+        retention: Retention,
+        rewrites: Rewrites,
+        marks: AgeMarks,
+        restored_through: u64,
+    },
 }
 
 impl From<Rebalancer> for Encoded {
     fn from(rebalancer: Rebalancer) -> Encoded {
-        let Rebalancer { paused, has_work, leader_zones, retention, rewrites, marks } = rebalancer;
+        let Rebalancer {
+            paused,
+            has_work,
+            leader_zones,
+            retention,
+            rewrites,
+            marks,
+            restored_through,
+        } = rebalancer;
+        if restored_through > 0 {
+            return Encoded::Restored {
+                paused,
+                has_work,
+                leader_zones,
+                retention,
+                rewrites,
+                marks,
+                restored_through,
+            };
+        }
         if marks != AgeMarks::default() {
             return Encoded::Marked { paused, has_work, leader_zones, retention, rewrites, marks };
         }
@@ -97,8 +128,33 @@ impl From<Encoded> for Rebalancer {
                 Rebalancer { paused, has_work, leader_zones, retention, rewrites, ..<_>::default() }
             }
             Encoded::Marked { paused, has_work, leader_zones, retention, rewrites, marks } => {
-                Rebalancer { paused, has_work, leader_zones, retention, rewrites, marks }
+                Rebalancer {
+                    paused,
+                    has_work,
+                    leader_zones,
+                    retention,
+                    rewrites,
+                    marks,
+                    restored_through: 0,
+                }
             }
+            Encoded::Restored {
+                paused,
+                has_work,
+                leader_zones,
+                retention,
+                rewrites,
+                marks,
+                restored_through,
+            } => Rebalancer {
+                paused,
+                has_work,
+                leader_zones,
+                retention,
+                rewrites,
+                marks,
+                restored_through,
+            },
         }
     }
 }

@@ -26,10 +26,16 @@ impl Map {
         self.restore_edits() % 2 == 1
     }
 
-    /// The latest deadline of a write that came with a restore, and so without its id, or the backup's time
-    /// if that is later. 0 if there is none.
+    /// The latest deadline of a write that came with a restore, and so without its id. 0 if there is none.
     pub fn resendable_until_unix_micros(&self) -> u64 {
         self.rebalancer.rewrites.resendable_until_unix_micros
+    }
+
+    /// The ledger time at which the history that a restore has brought ends. 0 if there is none.
+    ///
+    /// No clock bounds it, since it refuses no write.
+    pub fn restored_through(&self) -> u64 {
+        self.rebalancer.restored_through
     }
 
     /// Those of `groups` in which the acceptance of a damaged copy is unfinished.
@@ -51,10 +57,16 @@ impl MapEdit<'_> {
         Ok(())
     }
 
-    pub(crate) fn end_restore(&mut self, edits: u32, saved: Retention) -> Result<(), Refused> {
+    pub(crate) fn end_restore(
+        &mut self,
+        edits: u32,
+        saved: Retention,
+        through: u64,
+    ) -> Result<(), Refused> {
         if self.map.is_restoring() {
             self.count_restore_edit(edits)?;
             self.map.rebalancer.retention.inherit(saved);
+            self.map.rebalancer.restored_through = self.map.restored_through().max(through);
         }
         Ok(())
     }

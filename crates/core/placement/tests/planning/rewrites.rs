@@ -44,7 +44,7 @@ fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_
     let (mut cluster, saved) = (Cluster::new(3, 4, 0), Retention::saved(7, 30 * DAY, false));
     (0..2).for_each(|_| cluster.record(Change::BeginRestore(0, 0)).unwrap());
     assert!(cluster.map.is_restoring() && cluster.map.is_expiry_suspended());
-    (0..2).for_each(|_| cluster.record(Change::EndRestore(1, saved)).unwrap());
+    (0..2).for_each(|_| cluster.record(Change::EndRestore(1, saved, 9)).unwrap());
     assert_eq!(cluster.record(Change::BeginRestore(0, 0)), Err(Refused::RestoreOvertaken));
     let retention = cluster.map.retention();
     assert!(!cluster.map.is_expiry_suspended());
@@ -54,8 +54,8 @@ fn a_restore_voids_cursors_and_hands_its_retention_on_and_a_late_command_begins_
     );
 
     cluster.record(Change::BeginRestore(2, 0)).unwrap();
-    assert_eq!(cluster.record(Change::EndRestore(1, saved)), Err(Refused::RestoreOvertaken));
-    cluster.record(Change::EndRestore(3, Retention::saved(0, DAY, true))).unwrap();
+    assert_eq!(cluster.record(Change::EndRestore(1, saved, 9)), Err(Refused::RestoreOvertaken));
+    cluster.record(Change::EndRestore(3, Retention::saved(0, DAY, true), 8)).unwrap();
     assert!(cluster.map.is_expiry_suspended());
-    assert_eq!(cluster.map.retention().keep_for(), 30 * DAY);
+    assert_eq!((cluster.map.retention().keep_for(), cluster.map.restored_through()), (30 * DAY, 9));
 }

@@ -58,7 +58,7 @@ fn no_cursor_is_made_during_a_restore_or_an_acceptance_and_none_outlasts_one() {
     let mut simulation = Simulation::calm(0, 3, 4);
     let (all, other_half) = (FollowRequest::default(), FollowRequest::for_share(1, 2));
     for (begin, end, refused) in [
-        (Change::BeginRestore(0, 0), Change::EndRestore(1, <_>::default()), Refused::Restoring),
+        (Change::BeginRestore(0, 0), Change::EndRestore(1, <_>::default(), 0), Refused::Restoring),
         (Change::BeginAcceptance(1), Change::EndAcceptance(1), Refused::Accepting(1)),
     ] {
         let earlier = simulation.follow(&all).unwrap();

@@ -55,7 +55,7 @@ pub(crate) async fn record(node: &Node, request: ChangeRequest) -> Result<Change
             let kept_for = Duration::from_secs(saved.keep_history_seconds);
             let retention = Retention::saved(saved.expired_through, kept_for, saved.is_in_doubt);
             crate::beginning::note_restored(node, saved.history_begins);
-            once(Change::EndRestore(saved.restore_edits, retention))
+            once(Change::EndRestore(saved.restore_edits, retention, saved.restored_through))
         }
         Asked::Upgrade(version) => match version.try_into() {
             Ok(version) => once(Change::Upgrade(version)),

@@ -17,6 +17,7 @@ pub(crate) fn describe(map: &Map) -> Retention {
         is_in_doubt: retention.is_in_doubt(),
         expired_through: retention.expired_through,
         restore_edits: map.restore_edits(),
+        restored_through: map.restored_through(),
     }
 }
 

@@ -131,10 +131,6 @@ pub(crate) fn describe_copy(node: &Node, group: GroupId, applied: &Applied) -> O
         shelved: node.state.legacy().shelved(group).len() as u32,
         ..quillmark_integrity::describe(applied)
     };
-    // A backup does not say whether its history is complete. No change in it is later than this.
-    let restored =
-        node.view.load().as_ref().map_or(0, |it| it.map().resendable_until_unix_micros());
-    report.doubtful_through = report.doubtful_through.max(restored.saturating_mul(1_000));
     if !report.is_adopted {
         let agreed = node.state.legacy().agreed_copies(group).into_iter();
         report.agreed = agreed.map(|it| CopyName { replica: it.0.0, copy: it.1.0 }).collect();
