@@ -31,6 +31,6 @@ The hosts took less during the new rule's runs, so part of the gain is theirs. T
 
 ## What it costs
 
-**More writes were let in and then not answered in time,** where the old rule had refused them. That fell on nodes whose hosts took over a third of their time, and it was not traced. Every such outcome was settled afterwards, and none was wrong.
+**More writes were let in and then not answered in time,** where the old rule had refused them. That fell on nodes whose hosts took over a third of their time, and [entry 390](390-admission-on-a-starved-node.md) traces it. Every such outcome was settled afterwards, and none was wrong.
 
 In a true flood one trial in about 2.5 s raises the wait by half for 150 ms. In the tests' model the median wait of such a flood stays under 13 ms, for 11 at the least limit.

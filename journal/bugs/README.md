@@ -599,3 +599,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |
 | 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck, but two damaged copies were not traced | None; seed 727037576 showed it once, on an overloaded machine | None |
+| 985 | [A node that ran in fits let in writes that it could not answer in time](985-unknown-outcomes-on-a-starved-node.md) | fixed | `a_node_that_runs_in_fits_lets_in_no_more_than_it_can_answer_in_time` | Answers pay for exemptions |

@@ -10,6 +10,9 @@ const INTERVAL: Duration = Duration::from_millis(25);
 /// One stall makes an interval or two slow. Overload makes them all slow.
 const SLOW_INTERVALS_TOLERATED: u32 = 2;
 const MIN_SAMPLES: u64 = 8;
+/// A slow node answers in bursts. A gap of up to so many times its delay is no sign of spare room.
+const DELAYS_PER_GAP: u32 = 2;
+const LONGEST_GAP: Duration = Duration::from_millis(500);
 const SHRINK: f64 = 0.75;
 const GROW: f64 = 1.1;
 pub(super) const MIN_ALLOWANCE: f64 = 0.0625;
@@ -20,6 +23,8 @@ pub(super) struct ConcurrencyLimit {
     samples: u64,
     slow_samples: u64,
     slow_intervals: u32,
+    /// The latest delay that was over the target.
+    slow_delay: Duration,
     allowance: f64,
 }
 
@@ -31,20 +36,26 @@ impl ConcurrencyLimit {
             samples: 0,
             slow_samples: 0,
             slow_intervals: 0,
+            slow_delay: Duration::ZERO,
             allowance: 1.0,
         }
     }
 
     pub(super) fn observe(&mut self, delay: Duration) {
         self.samples += 1;
-        self.slow_samples += u64::from(delay > self.target);
+        if delay > self.target {
+            (self.slow_samples, self.slow_delay) = (self.slow_samples + 1, delay);
+        }
     }
 
     /// Judges by the median. The least delay would be a cached read's, and the greatest a stuck
     /// group's.
     pub(super) fn advance(&mut self, now: Instant) {
         let intervals = (now - self.began).div_duration_f64(INTERVAL);
-        if intervals < 1.0 {
+        let is_in_gap = self.samples < MIN_SAMPLES
+            && self.slow_intervals > 0
+            && now - self.began < LONGEST_GAP.min(self.slow_delay * DELAYS_PER_GAP);
+        if intervals < 1.0 || is_in_gap {
             return;
         }
         if self.samples >= MIN_SAMPLES && self.slow_samples * 2 > self.samples {

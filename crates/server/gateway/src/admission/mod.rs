@@ -38,6 +38,9 @@ const WARM_HEAT: f32 = 8_192.0;
 
 /// While most payments take longer than this, the node lets fewer in.
 const PAYMENT_DELAY: Duration = Duration::from_millis(60);
+/// Beyond these mean delays the slowest requests may miss a deadline of a second, so no larger window is tried.
+const LONGEST_DELAY: Duration = Duration::from_millis(300);
+const LONGEST_PAYMENT_DELAY: Duration = Duration::from_millis(500);
 
 /// How much may be in a node at once.
 #[derive(Debug, Clone, Copy)]
@@ -157,8 +160,12 @@ impl Admission {
             demand: Demand::new(now),
             exemption: LowRateExemption::new(now),
             shedding_order: SheddingOrder::new(now),
-            window: Window::new(credits.widest_window(), credits.target_delay, now),
-            payment_window: Window::new(credits.widest_window(), PAYMENT_DELAY, now),
+            window: Window::new(credits.widest_window(), credits.target_delay..LONGEST_DELAY, now),
+            payment_window: Window::new(
+                credits.widest_window(),
+                PAYMENT_DELAY..LONGEST_PAYMENT_DELAY,
+                now,
+            ),
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
@@ -198,14 +205,18 @@ impl Admission {
         let heat = heat.max(leg_heat);
         let is_quiet = heat <= MAX_QUIET_HEAT;
         let goes_first = is_quiet && self.shedding_order.add(charge);
-        let light = self.exemption.add(heat) && !hot || goes_first;
+        let is_light = self.exemption.add(heat) && !hot;
         let share = hot.then(|| self.share(group, connection));
         let payment_window = (leg_heat > 0.0).then(|| self.payment_window.size());
         let size = self.window().min(payment_window.unwrap_or(u64::MAX));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
         } else {
-            self.check_node(&applicant, size, heat > WARM_HEAT, light)
+            let check = |light| self.check_node(&applicant, size, heat > WARM_HEAT, light);
+            match check(goes_first) {
+                Err(_) if is_light => check(true).inspect(|()| self.exemption.spend()),
+                verdict => verdict,
+            }
         };
         if matches!(verdict, Err(Busy::HeavyGroup | Busy::HeavyConnection)) {
             if payment_window == Some(size) {

@@ -6,6 +6,7 @@
 //!
 //! While the delay is short, a step is small and only the answers count, since a refusal is worse than a few more
 //! milliseconds. While it is long, a step doubles the window, and must add less to the delay than to the answers.
+//! A delay that nears clients' deadlines ends all widening, since an unknown outcome is worse than a refusal.
 
 use std::{
     mem,
@@ -37,6 +38,8 @@ pub(super) struct Probing {
     /// The least window before any step, and what the steps have multiplied it by.
     usual: u64,
     factor: f64,
+    /// While the mean delay is longer than this, the window is not widened.
+    longest_delay: Duration,
     /// During a trial, the round before it.
     before: Option<Outcome>,
     rounds_of_rest: u32,
@@ -76,9 +79,10 @@ impl Outcome {
 }
 
 impl Probing {
-    pub(super) fn new(usual: u64, now: Instant) -> Probing {
+    pub(super) fn new(usual: u64, longest_delay: Duration, now: Instant) -> Probing {
         let (before, rounds_of_rest, last_delay) = Default::default();
-        Probing { usual, factor: 1.0, before, rounds_of_rest, last_delay, round: Round::new(now) }
+        let round = Round::new(now);
+        Probing { usual, factor: 1.0, longest_delay, before, rounds_of_rest, last_delay, round }
     }
 
     pub(super) fn least_window(&self) -> u64 {
@@ -105,6 +109,11 @@ impl Probing {
             return;
         }
         let delay = delays.checked_div(answered).unwrap_or_default();
+        if delay > self.longest_delay {
+            (self.factor, self.before, self.last_delay) = (1.0, None, delay);
+            self.round = Round::new(now);
+            return;
+        }
         if length < delay.max(self.last_delay) * DELAYS_PER_ROUND {
             return;
         }

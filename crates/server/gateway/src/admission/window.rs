@@ -4,7 +4,10 @@ use super::{
     concurrency_limit::{ConcurrencyLimit, MIN_ALLOWANCE},
     probing::Probing,
 };
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 pub(super) struct Window {
     widest: u64,
@@ -13,9 +16,10 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub(super) fn new(widest: u64, target_delay: Duration, now: Instant) -> Window {
-        let probing = Probing::new((widest as f64 * MIN_ALLOWANCE) as u64, now);
-        Window { widest, concurrency_limit: ConcurrencyLimit::new(target_delay, now), probing }
+    /// It shrinks while the delay is over the start of `delays`, and is not widened on trial beyond their end.
+    pub(super) fn new(widest: u64, delays: Range<Duration>, now: Instant) -> Window {
+        let probing = Probing::new((widest as f64 * MIN_ALLOWANCE) as u64, delays.end, now);
+        Window { widest, concurrency_limit: ConcurrencyLimit::new(delays.start, now), probing }
     }
 
     pub(super) fn size(&self) -> u64 {

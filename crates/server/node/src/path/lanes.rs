@@ -99,6 +99,7 @@ impl Lanes {
     ) {
         let (length, now) = (round.end - round.start, round.end);
         self.rounds.add(1);
+        self.of_gateway.note_round(lane, round);
         self.ports[lane].squared_rounds.fetch_add(square(length, crowding), Relaxed);
         let Some(mut opener) = self.opener.try_lock().filter(|it| it.is_due(now)) else { return };
         let squares = self.ports.iter().map(|port| port.squared_rounds.swap(0, Relaxed));

@@ -71,3 +71,66 @@ fn a_flood_on_a_quick_node_keeps_the_least_window_though_a_slow_spell_had_widene
         assert!(refused < excess + 0.01 && delay < 13 * MILLISECOND, "{refused}, {delay:?}");
     }
 }
+
+/// The longest delay in the last 5 s of 10, on a node that its host runs for only 25 ms in every `period`.
+/// It then answers 8 requests a millisecond, and reads the 10 that have come for each since it last ran.
+fn longest_delay_in_fits(period: u32) -> Duration {
+    let mut node = SlowNode::new();
+    node.run(2, 10, 40, 3);
+    let (SlowNode { port, waiting }, mut unread, mut longest) = (&mut node, 0, Duration::ZERO);
+    for millisecond in 0..10_000 {
+        port.now += MILLISECOND;
+        unread += 10;
+        if millisecond % period >= 25 {
+            continue;
+        }
+        // The threads take turns, and the gateway's come last.
+        if millisecond % period == 0 || millisecond % period >= 21 {
+            let count = if millisecond % period == 0 { 1 } else { unread };
+            unread -= count;
+            (0..count).for_each(|_| waiting.extend(port.ask_quietly(1).map(|it| (it, port.now))));
+        }
+        for (grant, admitted) in waiting.drain(..waiting.len().min(8)) {
+            port.admission.release(grant, Some(port.now - admitted));
+            if millisecond >= 5_000 {
+                longest = longest.max(port.now - admitted);
+            }
+        }
+    }
+    longest
+}
+
+#[test]
+fn a_node_that_runs_in_fits_lets_in_no_more_than_it_can_answer_in_time() {
+    for period in [50, 60, 80] {
+        let longest = longest_delay_in_fits(period);
+        assert!(longest < Duration::from_secs(1), "{longest:?} with a period of {period} ms");
+    }
+}
+
+#[test]
+fn the_gaps_between_a_slow_nodes_answers_do_not_pass_for_spare_room() {
+    let (mut port, mut waiting) = (Port::new(), Vec::new());
+    for millisecond in 1..=3_000 {
+        port.now += MILLISECOND;
+        waiting.extend(port.ask_quietly(1));
+        if millisecond % 80 == 0 {
+            waiting.drain(..).for_each(|it| _ = port.admission.release(it, Some(80 * MILLISECOND)));
+        }
+    }
+    assert_eq!(port.admission.window(), 448);
+    for _ in 0..2_000 {
+        port.now += MILLISECOND;
+        _ = port.ask_quietly(1);
+    }
+    assert_eq!(port.admission.window(), Port::new().admission.window());
+}
+
+#[test]
+fn a_widened_window_closes_as_soon_as_its_delay_nears_the_deadlines() {
+    let mut node = SlowNode::new();
+    node.run(10, 7, 40, 200);
+    assert!(node.port.admission.window() > 448);
+    node.run(1, 3, 2, 400);
+    assert_eq!(node.port.admission.window(), 448);
+}

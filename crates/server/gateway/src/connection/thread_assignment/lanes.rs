@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use std::{
     cell::Cell,
     future::poll_fn,
+    ops::Range,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     task::Poll,
     time::{Duration, Instant},
@@ -14,6 +15,10 @@ use tokio::runtime::Handle;
 const TIME_PER_BYTE: Duration = Duration::from_nanos(60);
 /// How far ahead of that rate its connections may get.
 const BURST: Duration = Duration::from_millis(40);
+/// A lane reads only so much in a round. One whose rounds are longer than this leaves requests unread, where
+/// admission cannot see or refuse them. So its connections go home, and for a while it takes on none.
+const LONGEST_ROUND: Duration = Duration::from_millis(20);
+const RECOVERY: Duration = Duration::from_millis(250);
 /// After so many polls of connections' tasks, a lane goes on with its round.
 const POLLS_PER_ROUND: usize = 256;
 
@@ -51,6 +56,13 @@ impl Lanes {
     /// Has connections dealt out anew, at their next requests, to so many of the first lanes.
     pub fn set_open(&self, count: usize) {
         self.open.store(count.min(self.lanes.len()), Relaxed);
+    }
+
+    /// Notes that `lane` has been away from its sockets for this `round`.
+    pub fn note_round(&self, lane: usize, round: Range<Instant>) {
+        if round.end - round.start > LONGEST_ROUND {
+            *self.lanes[lane].paid_until.lock() = round.end + BURST + RECOVERY;
+        }
     }
 
     pub(super) fn open(&self) -> usize {
@@ -96,4 +108,23 @@ pub async fn run_ready_connections() {
         Poll::Pending
     })
     .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::runtime::Builder;
+
+    #[test]
+    fn a_lane_takes_on_no_work_for_a_while_after_a_long_round() {
+        let runtime = Builder::new_current_thread().build().unwrap();
+        let (lanes, began) = (Lanes::new([runtime.handle().clone()]), Instant::now());
+        lanes.note_round(0, began..began + LONGEST_ROUND);
+        assert!(lanes.take_on(0, 100, began + LONGEST_ROUND));
+
+        let ended = began + 2 * LONGEST_ROUND;
+        lanes.note_round(0, began..ended);
+        assert!(!lanes.take_on(0, 0, ended));
+        assert!(lanes.take_on(0, 100, ended + RECOVERY + BURST));
+    }
 }
