@@ -30,6 +30,14 @@ These are unknown outcomes of about 420,000 writes, on a machine with a load of 
 **The aim of 0.01% is still missed on such a node.** It follows for 20,000 writes a second that other leaders let in, and those leaders do not wait for it. Once that takes all of its time, even the 448 requests of its least limit are late,
 until its peers find it limping and take its leaderships. A limit that falls further while most answers are timeouts was not built, since a few groups without a majority look the same.
 
+`flood-writes` ran once before and once after, on the same crowded machine. It served 97, 76 and 104% of its capacity before, and 82, 85 and 97% after, with 342 and 378 unknown outcomes. In the first flood after the change 0.9% of the quiet writes were missed, which was not traced.
+
+## Room for the usual load
+
+In the wave on full groups, the disk's slow spells took the limit to 448, and quiet writes were refused at a delay of 40 ms until a trial had widened it. Their rate had not changed.
+So the gateway now remembers the quiet rate that it last served promptly. While the present rate is within 15% of that, quiet requests may fill the node to 100 ms of it. A mean delay of over 150 ms ends that.
+In the tests' model, a step from 3 to 60 ms at 9,000 requests a second cost 0.47% of the next five seconds' requests, and now costs none. The price is that a load which creeps just past capacity waits 100 ms, and not 11.
+
 ## A wrong guess
 
 That entry 340's trials were the cause. They added to it, but the limit hardly mattered while the exemption went round it. The old rule's other nodes refused more, which probably spared the starved ones some of their work as followers.

@@ -15,6 +15,7 @@ mod probing;
 mod shedding_order;
 #[cfg(test)]
 mod tests;
+mod usual_load;
 mod weight;
 mod window;
 
@@ -29,6 +30,7 @@ use occupancy::Occupancy;
 use quillmark_proto::{GroupWindow, HotSpot};
 use shedding_order::SheddingOrder;
 use std::time::{Duration, Instant};
+use usual_load::UsualLoad;
 use window::Window;
 
 /// A group is hot above this heat: about 350 small requests a second, or a burst of 128.
@@ -143,6 +145,7 @@ pub(crate) struct Admission {
     window: Window,
     /// It goes by payments, and binds only those. They wait for other groups, so their delay must not shut out the rest.
     payment_window: Window,
+    usual_load: UsualLoad,
     occupancy: Occupancy,
     bytes: u64,
     group_bytes: Holdings,
@@ -166,6 +169,7 @@ impl Admission {
                 PAYMENT_DELAY..LONGEST_PAYMENT_DELAY,
                 now,
             ),
+            usual_load: UsualLoad::new(now),
             occupancy: Occupancy::new(now),
             bytes: 0,
             group_bytes: Holdings::default(),
@@ -208,7 +212,9 @@ impl Admission {
         let is_light = self.exemption.add(heat) && !hot;
         let share = hot.then(|| self.share(group, connection));
         let payment_window = (leg_heat > 0.0).then(|| self.payment_window.size());
-        let size = self.window().min(payment_window.unwrap_or(u64::MAX));
+        let usual_room = if is_quiet { self.usual_load.add() } else { 0 };
+        let window = self.window().max(usual_room.min(self.credits.widest_window()));
+        let size = window.min(payment_window.unwrap_or(u64::MAX));
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
         } else {
@@ -222,7 +228,7 @@ impl Admission {
             if payment_window == Some(size) {
                 self.payment_window.note_refusal();
             }
-            if is_quiet && self.window() == size {
+            if is_quiet && window == size {
                 self.window.note_refusal();
             }
         }
@@ -300,6 +306,7 @@ impl Admission {
         self.now = now;
         self.window.advance(now);
         self.payment_window.advance(now);
+        self.usual_load.advance(self.window.is_widest(), self.window.delay(), now);
         self.occupancy.advance(now);
         self.demand.advance(now);
         self.heat.advance(now);

@@ -43,7 +43,7 @@ pub(super) struct Probing {
     /// During a trial, the round before it.
     before: Option<Outcome>,
     rounds_of_rest: u32,
-    last_delay: Duration,
+    pub(super) last_delay: Duration,
     round: Round,
 }
 

@@ -26,6 +26,15 @@ impl Window {
         self.concurrency_limit.scale(self.widest).max(self.probing.least_window()).max(1)
     }
 
+    pub(super) fn is_widest(&self) -> bool {
+        self.concurrency_limit.scale(self.widest) == self.widest
+    }
+
+    /// The mean delay, as it has lately been.
+    pub(super) fn delay(&self) -> Duration {
+        self.probing.last_delay
+    }
+
     pub(super) fn observe(&mut self, delay: Duration) {
         self.concurrency_limit.observe(delay);
         self.probing.observe(delay);

@@ -134,3 +134,23 @@ fn a_widened_window_closes_as_soon_as_its_delay_nears_the_deadlines() {
     node.run(1, 3, 2, 400);
     assert_eq!(node.port.admission.window(), 448);
 }
+
+#[test]
+fn a_slow_spell_costs_no_request_of_a_load_that_has_not_grown() {
+    for (offered, millis) in [(9, 60), (9, 90), (33, 30)] {
+        let mut node = SlowNode::new();
+        node.run(6, offered, 60, 3);
+        assert_eq!(node.run(5, offered, 60, millis).0, 0.0, "{offered} at {millis} ms");
+    }
+}
+
+#[test]
+fn the_room_for_the_usual_load_serves_no_flood_and_no_node_that_has_lost_its_capacity() {
+    for (offered, capacity, longest) in [(60, 40, 13), (30, 8, 300)] {
+        let mut node = SlowNode::new();
+        node.run(6, 30, 40, 3);
+        node.run(1, offered, capacity, 3);
+        let delay = node.run(5, offered, capacity, 3).1;
+        assert!(delay < longest * MILLISECOND, "{delay:?} with {offered} for {capacity}");
+    }
+}
