@@ -167,6 +167,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
 162. [Capacity tests run alone](162-capacity-tests-run-alone.md).
 165. [Three rules of time](165-three-rules-of-time.md). Order comes from Raft, dates from one cluster clock, and age from running time.
+370. [A fixed number of clocks](370-a-fixed-number-of-clocks.md). Absent and lost nodes are silent voters, so a few wrong clocks never become most.
 170. [Refusing writes that have no id](170-writes-without-an-id.md). Only a direct caller may leave it out.
 171. [One owner for a series of backups](171-one-owner-for-a-series.md). Numbered files are a fencing token, so a replaced cluster hides nothing.
 175. [Month-end outlasts the expiry of plain changes](175-month-end.md).

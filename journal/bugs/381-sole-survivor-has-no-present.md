@@ -1,6 +1,6 @@
 # 381. A sole survivor that had restarted had no present
 
-**Status:** fixed. The test is `a_sole_survivor_that_has_restarted_has_a_present`, with `a_sole_survivor_follows_the_correction_of_a_clock_that_was_far_behind_ledger_time` and `a_sole_survivor_follows_the_correction_of_a_clock_that_resumed_where_it_had_stopped`.
+**Status:** the fix was withdrawn, since it let [one wrong clock misdate all later writes](955-old-map-trusts-the-survivors-clock.md). The refusal is now [a cost of the design](../370-a-fixed-number-of-clocks.md#the-price).
 
 **Found by:** an independent test of the fixes of ledger time.
 

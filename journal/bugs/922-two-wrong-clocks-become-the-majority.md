@@ -1,6 +1,6 @@
 # 922. When two of five nodes die, two wrong clocks can become the metadata group's majority
 
-**Status:** open. Requests run after their deadlines, and dates can go wrong for good. Balances, order and cuts stayed right. It has no test of its own.
+**Status:** fixed. Requests ran after their deadlines, and dates could go wrong for good. Balances, order and cuts stayed right.
 
 **Found by:** [the third run of the independent check of 0.4](../checks/independent-check-0.4.md#the-third-run-which-printed-broken), in the cluster `clocks`.
 
@@ -15,10 +15,10 @@ The 3.000 s is how late the load sends them. It is no bound, and the nodes would
 ## Cause
 
 After 2 s of absence the metadata group drops a missing member, so that its disk can be fenced. With fewer than five candidates it shrinks to three (`placement/commands/metadata.rs`).
-The cluster clock follows whichever members the map names now (`clock_voters` in `control/control_plane/clock.rs`). So two wrong clocks of five became two of three, although no clock had changed.
+The cluster clock followed whichever members the map named (`clock_voters` in `control/control_plane/clock.rs`). So two wrong clocks of five became two of three, although no clock had changed.
 With the five voters, the reading would have spanned both times, and the cluster clock would have stayed where it was.
 
-[The guarantees](../../docs/guarantees.md#dates) exclude the case that most of that group's clocks are wrong, so their letter holds. But the cluster made that majority itself, from faults that it survives one at a time, and they do not say that it can.
+The guarantees excluded the case that most of that group's clocks are wrong, so their letter held. But the cluster made that majority itself, from faults that it survives one at a time, and they did not say that it could.
 
 ## Reproducing it
 
@@ -37,7 +37,10 @@ An earlier try of the first row showed the same members. It showed no late write
 
 Larger clusters were not tried. They keep five members while they have five candidates, and the choice prefers nodes that are willing to lead.
 
-## What could be tried
+## Fix
 
-When the group has shrunk, `clock_voters` could fill its list up to five with the other nodes that are still in the cluster, whether they run or not. Absent nodes would then count as silent voters, as they do before the group shrinks.
-This is untested, and it has a price. A cold start would need three agreeing clocks where two do now, so a cluster that can commit could be left without a clock.
+[The number of voters no longer depends on who is there](../370-a-fixed-number-of-clocks.md). That entry has the cost, and the same staging after the fix.
+
+## Tests
+
+`two_wrong_clocks_of_five_stay_outvoted_when_two_other_nodes_die` and its neighbours in `staged/clock_voters.rs`. The planted bug is `clock-voters-shrink`.

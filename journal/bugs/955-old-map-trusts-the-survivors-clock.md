@@ -1,12 +1,12 @@
 # 955. A new node with an old map started the cluster clock from the survivor's wrong clock
 
-**Status:** open. The fault is the product's. It dates writes wrongly, and loses nothing.
+**Status:** fixed. It dated writes wrongly, and lost nothing.
 
 **Found by:** the simulator's seed 263001880, which fails with "the ledger time of node 1 is further ahead than most clocks have been". It fails at 67720940 and at 38db32a7.
 
 ## Cause
 
-After a forced recovery that leaves one node, that node's clock [stands in](../../docs/internals/time.md) for the metadata group's. Each node decides whose clocks count by its own stored map.
+After a forced recovery that left one node, that node's clock stood in for the metadata group's. Each node decides whose clocks count by its own stored map.
 
 | Second | Event |
 |---|---|
@@ -22,11 +22,11 @@ A print of each node's map and voters, at the moment when it got its clock, show
 
 [Ledger time is ahead](../../docs/operating/troubleshoot.md#ledger-time-is-ahead) by the survivor's error, until the clocks catch up. The seed stops at that check, so it shows nothing about later events.
 
-## Why it is not fixed
+## Fix
 
-A node could refuse to read a sole stand-in's clock unless it is that stand-in. That was not tried. It would close only the moment between the admission of new disks and their storing that map.
-Had the crash come just before the admission, node 1 would have started from its own wrong clock by design, with the same effect.
+[The number of voters no longer depends on who is there](../370-a-fixed-number-of-clocks.md). Lost nodes count as silent voters, by an old map as by a new one, so one clock never starts the cluster clock.
 
-## Test
+## Tests
 
-None is pinned. `simulate --replay 263001880` shows it at those commits.
+`a_sole_survivor_that_has_restarted_serves_reads_and_takes_the_time_from_its_replacements` and its neighbour in `staged/clock_voters.rs`. The planted bug is `lost-clocks-do-not-count`.
+Seed 263001880 passes. The oracle used to excuse a node for going by a sole survivor's clock, and no longer does.

@@ -385,7 +385,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 378 | [A move waited without limit for a sender whose disk hung](378-move-awaits-hung-sender.md) | fixed | `a_follower_keeps_an_order_only_while_copies_leave_for_the_receiver` | A sender that needs over 10 s to prepare its copy is passed over too, so a snapshot may be sent twice |
 | 379 | [A retirement went past a shelved copy while its node restarted](379-retirement-passes-a-silent-shelf.md) | fixed | `a_retirement_goes_on_waiting_while_the_node_with_the_shelved_copy_restarts` | There, a node that dies while it is being retired holds its moves up for `--repair-after` |
 | 380 | [Two wrong clocks of five moved ledger time for good](380-a-minority-moves-ledger-time.md) | fixed, for large clusters only from cluster version 10 on | `two_of_five_that_start_a_year_ahead_and_hear_each_other_first_leave_ledger_time_alone` | Writes can be refused for 5 s after a start |
-| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | fixed | `a_sole_survivor_that_has_restarted_has_a_present` | Nothing in speed or format |
+| 381 | [A sole survivor that had restarted had no present](381-sole-survivor-has-no-present.md) | the fix was withdrawn, for bug 955 | None | A statement through a later date waits for a second node |
 | 382 | [`Now` passed over a slow leader](382-now-passes-over-a-slow-leader.md) | fixed | `nor_does_one_whose_monotonic_clock_stood_still` | The first `Now` after a failure waits for that node's groups to fail over |
 | 383 | [An inherited intent whose third group was lost never ended](383-intent-with-a-lost-witness.md) | fixed | `an_inherited_intent_whose_third_group_is_lost_ends_as_the_payers_leg_did` | The reply to `ListIntents` has one more field |
 | 384 | [During a rolling upgrade, held history expired](384-old-nodes-outvote-a-hold.md) | fixed | `a_node_that_is_too_old_to_speak_of_holds_has_not_said_that_there_are_none` | Upgraded nodes expire nothing until most of the metadata group is upgraded |
@@ -593,10 +593,10 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 945 | [Tests that demand no handover overlooked a node that began to limp](945-tests-overlook-a-limping-node.md) | fixed, in the tests | `nodes_that_stall_together_do_not_put_out_the_one_that_runs` | None |
 | 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | open | None | |
 | 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | open | None | |
-| 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | open | None; seed 263001880 shows it | None |
+| 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | fixed | `a_sole_survivor_that_has_restarted_serves_reads_and_takes_the_time_from_its_replacements` | Ledger time stands still on a sole survivor that has restarted |
 | 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | open, in the simulator | None; seed 493001626 shows it | None |
 | 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
-| 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |
+| 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | fixed | `two_wrong_clocks_of_five_stay_outvoted_when_two_other_nodes_die` | With five or more nodes, a start of all always needs three clocks that agree |
 | 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck, but two damaged copies were not traced | None; seed 727037576 showed it once, on an overloaded machine | None |
 | 985 | [A node that ran in fits let in writes that it could not answer in time](985-unknown-outcomes-on-a-starved-node.md) | fixed | `a_node_that_runs_in_fits_lets_in_no_more_than_it_can_answer_in_time` | Answers pay for exemptions |

@@ -2265,3 +2265,17 @@ A second, model-made reading of 7cbd42ad, the fix of [bug 936](../bugs/936-test-
 - The new wait demands the old condition and the page too. A page of the earlier version cannot satisfy it, since every group's nodes differ between the two.
 - The assertions, the steps and the limits of 50 and 55 s are the same. A client that never fetches the page now fails at the limit, and one that fetches other pages still fails the last assertion.
 - The wait itself tells the client to doubt the page, as the old one did unless the draw was lucky. So neither shows that a redirect alone makes the client fetch a page that has moved.
+
+## The sole survivor's clock
+
+**Awaits a second reading.** Three staged tests demanded that a sole survivor's ledger time follow its own clock, which is the cause of [bug 955](../bugs/955-old-map-trusts-the-survivors-clock.md).
+They were `a_sole_survivor_follows_no_jump_of_its_clock_that_lasts_under_a_minute` and the two `a_sole_survivor_follows_the_correction_of_a_clock_…`. Two tests in `staged/clock_voters.rs` replace them.
+
+- A survivor that has kept running must keep the true time through a jump of any length, where 59 s were demanded.
+- One that has restarted, with the same errors as before and also a year ahead, must have no write time and must answer reads. Once its replacements run, all must have the true time, though its clock is never corrected.
+- No longer demanded is that a restarted survivor's ledger time advances while it is alone.
+
+The black-box test `a_sole_survivor_that_has_restarted_has_a_present` demanded just that. `a_sole_survivor_that_restarts_a_year_ahead_serves_reads_and_misdates_no_later_write` replaces it.
+After the same two restarts it demands a read, a statement, an export, a backup and a time from `Now` that is not ahead. Once the other nodes run, it demands a write with the true date.
+
+The oracles lost their excuses for a sole survivor's clock, and count five or three voters as the product does.

@@ -118,18 +118,30 @@ async fn writes_are_refused_once_ledger_time_has_run_out() {
 }
 
 #[tokio::test]
-async fn a_sole_survivor_that_has_restarted_has_a_present() {
-    let mut cluster = Cluster::start(3).await;
+async fn a_sole_survivor_that_restarts_a_year_ahead_serves_reads_and_misdates_no_later_write() {
+    let mut cluster = Cluster::start_with_clocks(3).await;
+    let (account, written) = (account_in(0, "shop"), write(&cluster, 0).await);
     cluster.shell("cluster wait").await.succeeds();
     crate::revival::destroy(&mut cluster, [2, 3]).await;
     // The second time, the map is already that of a recovered cluster.
-    for _ in 0..2 {
+    for error in [YEAR_SECONDS as i64, 0] {
+        cluster.set_clock(1, error);
         cluster.restart(1).await;
         cluster.shell("cluster recover --yes").await.succeeds();
-        // That is beyond any ceiling that it has stored.
-        let soon = (unix_micros() + 2_000_000) * 1_000;
-        until("ledger time gets there", async || now(&cluster).await > soon).await;
+        cluster.set_clock(1, 0);
+        assert_eq!(cluster.shell(&format!("get {account} k")).await.succeeds(), "v\n");
+        cluster.shell(&format!("statement {account}")).await.succeeds();
+        assert!(cluster.shell("export").await.succeeds().contains(&account));
+        let folder = scratch();
+        cluster.shell(&format!("backup {}/backup", folder.path().display())).await.succeeds();
+        let time = now(&cluster).await;
+        assert!((written..(unix_micros() + 60_000_000) * 1_000).contains(&time));
     }
+    cluster.restart(2).await;
+    cluster.restart(3).await;
+    let before = unix_micros();
+    let time = write(&cluster, 0).await / 1_000;
+    assert!((before - 3_000_000..unix_micros() + 60_000_000).contains(&time));
 }
 
 #[tokio::test]

@@ -1,5 +1,5 @@
-//! The cluster clock: one wall time for all nodes, taken from a majority of the metadata group's
-//! clocks.
+//! The cluster clock: one wall time for all nodes, taken from a majority of the clocks of a few
+//! nodes, its *voters*.
 //!
 //! As in TigerBeetle, the clock stays within an interval that a quorum of clocks supports. Ours
 //! keeps two times, each as an offset from the node's monotonic clock. The *time of day* is for
@@ -7,7 +7,7 @@
 //! timestamps of writes. A timestamp cannot be taken back, so the write time follows a step of the
 //! clocks only after a hold-down of a minute.
 //!
-//! Any node that hears a majority of the metadata group takes readings, and raises the clock's
+//! Any node that hears a majority of the voters takes readings, and raises the clock's
 //! serial number. Every node follows the highest serial number that it receives.
 
 use crate::{

@@ -3,7 +3,7 @@
 //! | Question | Answer | Rests on |
 //! |---|---|---|
 //! | Which write came first? | [`LedgerClock`], a hybrid logical clock | Raft alone |
-//! | What is the date? | [`ClusterClock`], which the node reads as a [`TimeOfDay`] | Most wall clocks of the metadata group |
+//! | What is the date? | [`ClusterClock`], which the node reads as a [`TimeOfDay`] | Most of the voters' wall clocks |
 //! | How old is a change? | [`AgeMarks`] | Counted running time |
 //!
 //! `docs/internals/time.md` has the rules and their proofs. Nothing here reads a clock or does I/O.

@@ -63,8 +63,8 @@ impl TimeOfDay {
     /// Why this node dates no write, once that has lasted.
     pub fn write_refusal(self) -> Option<&'static str> {
         self.is_overdue.then_some(
-            "it refuses writes, since too few of the metadata group's clocks agree to date them; \
-             set any wrong ones, or start more of that group's nodes",
+            "it refuses writes, since too few clocks agree to date them; \
+             set any wrong ones, or start more nodes",
         )
     }
 

@@ -8,6 +8,7 @@ use crate::{
 };
 use quillmark_ledger::Command;
 use quillmark_model::{Disk, LogRecord, METADATA_GROUP, NodeId, ReplicaId, World};
+use quillmark_placement::NodeState;
 use quillmark_replica::LogWrite;
 use quillmark_runtime::time;
 use quillmark_time::WallTime;
@@ -45,31 +46,21 @@ impl Simulation {
         }
     }
 
-    /// Those are the metadata group's. If that has lost its majority for good, they are those of the first five nodes that are left.
+    /// Those are five, or three in a smaller cluster, however many nodes are absent or lost.
     pub(crate) fn note_clocks_that_count(&mut self, node: NodeId) {
         let view = self.running(node).and_then(|it| it.view.as_deref());
         let Some(view) = view.filter(|_| self.oracle.ledger_time.has_errors()) else { return };
         let (map, members) = (view.map(), &view.map().metadata().wanted);
-        let is_left = |disk: Option<Disk>| disk.is_some_and(|it| !view.is_destroyed(it));
-        let left = members.iter().filter(|&&it| is_left(map.disk_of(it))).count();
-        let has_disk =
-            |&node: &NodeId| is_left(map.node(node).map(|it| Disk { node, id: it.disk() }));
-        let clocks: Vec<_> = match left > 1 && 2 * left > members.len() {
-            true => members.iter().map(|it| it.node()).collect(),
-            false => {
-                self.nodes().filter(|&it| map.is_in_cluster(it)).filter(has_disk).take(5).collect()
-            }
-        };
-        match clocks[..] {
-            [] => {}
-            [survivor] => {
-                self.oracle.clocks.note_sole(survivor);
-                let Some(start) = self.running(survivor).map(|it| it.started_at) else { return };
-                let (error, now) = (self.machine(survivor).clock_error, self.event_queue.now());
-                self.oracle.ledger_time.note_sole((survivor, start), error, now);
-            }
-            _ => self.oracle.ledger_time.note_vote(&clocks),
-        }
+        let mut nodes = Vec::from_iter(map.nodes());
+        nodes.retain(|(_, it)| it.standing != NodeState::Retired);
+        nodes.sort_by_key(|&(&node, it)| {
+            let is_lost = view.is_destroyed(Disk { node, id: it.disk() });
+            let is_member = members.iter().any(|it| it.node() == node);
+            (is_lost, !is_lost && !is_member, !is_lost && (it.is_missing() || it.is_gone()))
+        });
+        let count = if nodes.len() < 5 { 3 } else { 5 };
+        let clocks = Vec::from_iter(nodes[..count].iter().map(|it| *it.0));
+        self.oracle.ledger_time.note_vote(&clocks);
     }
 
     pub(crate) fn check_ledger_time(&self, node: NodeId) {

@@ -3,14 +3,12 @@
 use super::ControlPlane;
 use crate::message::Body;
 use quillmark_model::{Disk, NodeId};
-use quillmark_placement::{DiskState, Map};
+use quillmark_placement::{DiskState, Map, NodeState};
 use quillmark_time::ClockTrouble;
 use std::time::Duration;
 
 /// The time between a node's questions. Each may cost a connection.
 const ASKING_INTERVAL: Duration = Duration::from_millis(500);
-/// As many as a metadata group has members.
-const STAND_INS: usize = 5;
 
 impl ControlPlane {
     pub(super) fn judge_clocks(&mut self) {
@@ -35,20 +33,34 @@ impl ControlPlane {
         }
     }
 
-    /// The metadata group's nodes. Once that group has lost its majority for good, the first nodes that are left stand in for it.
+    /// Five nodes, or three if the cluster has fewer. Only retiring a node lowers that number, since
+    /// fewer wrong clocks would be most of fewer voters. A voter that is absent or lost is silent.
+    ///
+    /// The metadata group's members come first, and then the nodes that are likeliest to answer.
     fn clock_voters(&self, map: &Map) -> Vec<NodeId> {
-        let is_left = |disk: Disk| {
-            map.state_of(disk) != Some(DiskState::Destroyed)
-                && !self.rejoin.destroyed.contains(disk)
+        let has_disk = |&node: &NodeId| {
+            map.node(node).map(|it| Disk { node, id: it.disk() }).is_some_and(|disk| {
+                map.state_of(disk) != Some(DiskState::Destroyed)
+                    && !self.rejoin.destroyed.contains(disk)
+            })
         };
-        let members = &map.metadata().wanted;
-        let left = members.iter().filter(|&&it| map.disk_of(it).is_some_and(is_left)).count();
-        if 2 * left > members.len() && left > 1 {
-            return members.iter().map(|it| it.node()).collect();
+        let is_present =
+            |&node: &NodeId| map.node(node).is_some_and(|it| !it.is_missing() && !it.is_gone());
+        let unretired = map.nodes().iter().filter(|(_, it)| it.standing != NodeState::Retired);
+        let nodes = unretired.map(|(&node, _)| node);
+        let count = if nodes.clone().nth(4).is_some() { 5 } else { 3 };
+
+        let members = map.metadata().wanted.iter().map(|it| it.node());
+        let likeliest = members.chain(nodes.clone().filter(is_present)).chain(nodes.clone());
+        let mut voters = Vec::with_capacity(count);
+        for node in likeliest.filter(has_disk).chain(nodes) {
+            if !voters.contains(&node) {
+                voters.push(node);
+            }
+            if voters.len() == count {
+                break;
+            }
         }
-        let has_disk =
-            |&node: &NodeId| map.node(node).is_some_and(|it| is_left(Disk { node, id: it.disk() }));
-        let nodes = map.nodes().keys().copied().filter(|&it| map.is_in_cluster(it));
-        nodes.filter(has_disk).take(STAND_INS).collect()
+        voters
     }
 }

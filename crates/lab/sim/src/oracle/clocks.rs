@@ -1,11 +1,8 @@
-//! A node goes by its own clock, unless two others or a sole survivor have led it elsewhere, and then not for long.
+//! A node goes by its own clock, unless two others have led it elsewhere, and then not for long.
 
 use crate::event_queue::{Micros, SECOND};
 use quillmark_model::NodeId;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// By this much a node may misjudge another's clock, beyond the nearest that it could be.
 const DOUBT_MICROS: i64 = 250_000;
@@ -18,8 +15,6 @@ const SETTLING: Micros = 5 * SECOND;
 pub(crate) struct Clocks {
     /// The least and the greatest error of each machine's clock, since all were last at rest.
     errors: BTreeMap<NodeId, (i64, i64)>,
-    /// The nodes whose clocks have since been the only one that counts.
-    sole: BTreeSet<NodeId>,
     /// Since when there has been no storm, and all clocks have been alike.
     calm_since: Option<Micros>,
     /// The nodes that have gone by another time ever since then, though they hear a neighbour.
@@ -30,10 +25,6 @@ impl Clocks {
     pub(crate) fn note(&mut self, node: NodeId, error: i64) {
         let (least, most) = self.errors.entry(node).or_insert((error, error));
         (*least, *most) = (error.min(*least), error.max(*most));
-    }
-
-    pub(crate) fn note_sole(&mut self, node: NodeId) {
-        self.sole.insert(node);
     }
 
     /// `node` takes the time to be `reckoned`, while its clock shows `own`.
@@ -52,8 +43,7 @@ impl Clocks {
         leasts.sort_unstable();
         mosts.sort_unstable_by(|a, b| b.cmp(a));
         let second = |it: &[i64]| it[1.min(it.len() - 1)];
-        let of_sole = self.sole.iter().filter_map(|it| self.errors.get(it));
-        let own = of_sole.fold(self.errors[&node], |a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let own = self.errors[&node];
         let least = own.0.min(leasts[0].max(second(&leasts) - TOLERANCE_MICROS));
         let most = own.1.max(mosts[0].min(second(&mosts) + TOLERANCE_MICROS));
         (leasts[0] < mosts[0]).then(|| least - DOUBT_MICROS..=most + DOUBT_MICROS)
@@ -78,7 +68,6 @@ impl Clocks {
             self.calm_since = None;
         } else if self.calm_since.is_some_and(|since| now - since >= SETTLING) {
             self.errors.clear();
-            self.sole.clear();
         }
     }
 }

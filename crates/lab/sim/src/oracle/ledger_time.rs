@@ -1,8 +1,7 @@
-//! Ledger time is ahead of the true time, and a write is dated behind it, only as far as most of the metadata group's clocks have been.
+//! Ledger time is ahead of the true time, and a write is dated behind it, only as far as most of the voters' clocks have been.
 
-use crate::event_queue::{MILLISECOND, Micros, SECOND};
+use crate::event_queue::{MILLISECOND, SECOND};
 use quillmark_model::{FAR_AHEAD, NodeId};
-use quillmark_time::HOLD_DOWN;
 use std::collections::BTreeMap;
 
 /// The promise allows three seconds, and the delays of the messages that hand the clock on.
@@ -22,8 +21,6 @@ pub(crate) struct LedgerTime {
     incarnations: i64,
     /// The least and the greatest error that most of the clocks which counted have had.
     of_most: (i64, i64),
-    /// Each error that a sole survivor's clock has had lately, and from when. The key is its node and its start.
-    sole_errors: BTreeMap<(NodeId, Micros), Vec<(Micros, i64)>>,
 }
 
 impl LedgerTime {
@@ -52,25 +49,7 @@ impl LedgerTime {
         let (mut leasts, mut mosts): (Vec<_>, Vec<_>) = errors.unzip();
         leasts.sort_unstable();
         mosts.sort_unstable();
-        self.allow(leasts[clocks.len() / 2], mosts[(clocks.len() - 1) / 2]);
-    }
-
-    /// The only clock that is left has this `error`. A `incarnation` may go by its first, and by
-    /// one that has lasted.
-    pub(crate) fn note_sole(&mut self, incarnation: (NodeId, Micros), error: i64, now: Micros) {
-        let errors = self.sole_errors.entry(incarnation).or_default();
-        if errors.last().is_none_or(|it| it.1 != error) {
-            errors.push((now, error));
-        }
-        // A second is spared for the drift of its monotonic clock.
-        let since = (now + SECOND).saturating_sub(HOLD_DOWN.as_micros() as Micros);
-        errors.drain(..errors.iter().rposition(|it| it.0 <= since).unwrap_or(0));
-        let lately = || errors.iter().map(|it| it.1);
-        let (least, most) = (lately().fold(error, i64::max), lately().fold(error, i64::min));
-        self.allow(least, most);
-    }
-
-    fn allow(&mut self, least: i64, most: i64) {
+        let (least, most) = (leasts[clocks.len() / 2], mosts[(clocks.len() - 1) / 2]);
         self.of_most = (self.of_most.0.min(least), self.of_most.1.max(most));
     }
 

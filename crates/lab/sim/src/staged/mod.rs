@@ -3,6 +3,7 @@
 //! `TRACE=1 cargo test -p quillmark-sim NAME` prints all that happens.
 
 mod aging;
+mod clock_voters;
 mod clocks;
 mod damage;
 mod detours;

@@ -25,7 +25,7 @@ impl Simulation {
         self.review_accidents();
     }
 
-    fn answers_read(&mut self, group: GroupId, node: NodeId) -> bool {
+    pub(super) fn answers_read(&mut self, group: GroupId, node: NodeId) -> bool {
         let read = self.begin_operation(group, None, SECOND);
         self.attempt(read, node);
         self.run_until(SECOND, |it| it.oracle.history.is_complete(read))

@@ -249,39 +249,3 @@ fn one_clock_that_stays_ahead_after_a_short_jump_of_all_leaves_ledger_time_alone
     simulation.poll_for(70);
     (1..=2).for_each(|node| simulation.demand_true_time(node));
 }
-
-/// Node 1 alone survives an outage of an hour. Its clock is wrong by `first` until it has recovered, and by `then` for so many seconds.
-fn demand_true_time_of_a_sole_survivor(first: i64, then: i64, seconds: u64) {
-    let mut simulation = Simulation::calm(0, 3, 3);
-    simulation.demand_writes(0);
-    simulation.lose(&[2, 3]);
-    simulation.halt(1);
-    simulation.run_for(3_600 * SECOND);
-    simulation.machine(1).clock_error = first;
-    simulation.start(1);
-    simulation.run_for(4 * SECOND);
-    simulation.declare_graves();
-    simulation.recover_once();
-    simulation.poll_for(2);
-    simulation.machine(1).clock_error = then;
-    simulation.poll_for(seconds);
-    simulation.demand_true_time(1);
-    simulation.machine(1).clock_error = 0;
-    simulation.poll_for(70);
-    simulation.demand_true_time(1);
-}
-
-#[test]
-fn a_sole_survivor_follows_no_jump_of_its_clock_that_lasts_under_a_minute() {
-    demand_true_time_of_a_sole_survivor(0, YEAR, 59);
-}
-
-#[test]
-fn a_sole_survivor_follows_the_correction_of_a_clock_that_was_far_behind_ledger_time() {
-    demand_true_time_of_a_sole_survivor(-YEAR, 0, 70);
-}
-
-#[test]
-fn a_sole_survivor_follows_the_correction_of_a_clock_that_resumed_where_it_had_stopped() {
-    demand_true_time_of_a_sole_survivor(-3_600 * SECOND as i64, 0, 70);
-}
