@@ -27,6 +27,8 @@ pub struct Draft {
     pub applied: Applied,
     /// What it has finalized, if that was [asked for](ApplyContext::gather_recent_changes).
     pub recent: Option<Box<RecentChanges>>,
+    /// The ledger time that its entry bears. No payment in that entry, or in a later one, has an earlier time.
+    pub(crate) entry_time: u64,
     pub(crate) run: Run,
 }
 
@@ -43,7 +45,7 @@ impl Default for Draft {
         let (replica, copy, position) = (ReplicaId(0), CopyId(0), Position::default());
         let membership = Membership::bootstrap(Replicas::new());
         let applied = Applied { replica, copy, position, membership, summary: Bytes::new() };
-        Draft { applied, recent: None, run: Run::default() }
+        Draft { applied, recent: None, entry_time: 0, run: Run::default() }
     }
 }
 
@@ -255,7 +257,8 @@ impl ApplyContext<'_> {
         (findings.time, findings.unfinished) = (ledger.summary.time, ledger.unfinished);
         findings.kept_after = ledger.summary.bounds.kept_after;
         let mut draft = Pooled::<Draft>::default();
-        let Draft { applied, recent, run } = &mut *draft;
+        let Draft { applied, recent, entry_time, run } = &mut *draft;
+        *entry_time = header.time;
         ledger.finish(run);
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
         if findings.unfinished.is_some() || ledger.has_paid {

@@ -15,6 +15,7 @@ mod entry;
 mod format;
 mod head;
 mod history;
+mod idle_span;
 mod keys;
 mod ledger;
 mod memory;
@@ -46,6 +47,7 @@ pub use history::{
     RecentChanges, Remains, RoomToFinalize, Thresholds, TimeRange, UsedHead, pieces_of, rewind,
     time_of_record, visit_commits, write_order,
 };
+pub use idle_span::IdleSpan;
 pub use keys::{account_of, entry_key};
 pub use ledger::{Cache, Ledger};
 pub use memory::{Flaw, MemoryData};

@@ -15,7 +15,7 @@ pub use task::{Beside, DraftOrder, Drafted, Outcome, ReadResult, Reading, Task};
 
 use crate::{Budget, SnapshotOrder, Visit};
 use evaluate::Reach;
-use quillmark_ledger::{Cache, Draft, Head, Pooled, Stack, state_hash_of};
+use quillmark_ledger::{Cache, Draft, Head, IdleSpan, Pooled, Stack, state_hash_of};
 use quillmark_model::{Applied, Data, Envelope, GroupId, ReplicaId, ReportedHash};
 use smallvec::SmallVec;
 use std::mem;
@@ -42,6 +42,24 @@ pub struct Applier {
     wary_drafts: u8,
     /// Orders for receivers that the stored membership does not name yet.
     early_orders: Vec<SnapshotOrder>,
+    downtime: Downtime,
+}
+
+/// What is known of the span without changes in which this node was restarted. With it, a sweep for
+/// the standing prepares of before can pass over the group, though that has been written to since.
+#[derive(Clone, Copy)]
+enum Downtime {
+    /// It ends with the first change after the entries that the log held at the start.
+    Open {
+        last_logged: u64,
+    },
+    Ended(IdleSpan),
+}
+
+impl Default for Downtime {
+    fn default() -> Downtime {
+        Downtime::Open { last_logged: 0 }
+    }
 }
 
 /// What a task works with.
@@ -81,6 +99,14 @@ impl Applier {
         Head::of(self.stored.as_ref().filter(|_| !self.is_quarantined)?)
     }
 
+    /// The span that the group's first change since this node's start has ended, if the copy is in service.
+    pub fn downtime(&self) -> Option<IdleSpan> {
+        match self.downtime {
+            Downtime::Ended(span) if !self.is_quarantined => Some(span),
+            _ => None,
+        }
+    }
+
     /// The state hash of the last draft, or of the stored copy, if that is `replica`'s and in
     /// service.
     pub fn reported_hash(&self, replica: ReplicaId) -> Option<ReportedHash> {
@@ -95,7 +121,10 @@ impl Applier {
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
-            Task::Load(applied) => self.stored = Some(Applied::clone(applied)),
+            &Task::Load { ref applied, last_logged } => {
+                self.stored = Some(Applied::clone(applied));
+                self.downtime = Downtime::Open { last_logged };
+            }
             Task::Install(applied) => {
                 data.install(group, applied);
                 *self = Applier { stored: Some(Applied::clone(applied)), ..Applier::default() };
@@ -178,6 +207,12 @@ impl Applier {
     /// Takes the first draft's head for the stored one, and drops the rest of that draft.
     fn pass_first_draft(&mut self) {
         let stored = self.stored.as_mut().expect("the head has been loaded");
+        if let Downtime::Open { last_logged } = self.downtime
+            && stored.position.index >= last_logged
+            && let Some(span) = IdleSpan::ended_by(stored, &self.drafts[0])
+        {
+            self.downtime = Downtime::Ended(span);
+        }
         let Applied { position, membership, summary, .. } = &mut self.drafts[0].applied;
         stored.position = *position;
         stored.membership.clone_from(membership);

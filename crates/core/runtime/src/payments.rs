@@ -162,11 +162,14 @@ pub(crate) fn take_addressed<I: Io>(
 fn sift(io: &impl Io, terms: Terms, mut groups: Vec<GroupId>) -> Answer {
     let (view, asked) = (io.view(), groups.len());
     groups.retain(|&group| {
-        let mut head = None;
+        let (mut head, mut downtime) = (None, None);
         if view.as_deref().is_some_and(|it| it.own_replica(group).is_some()) {
-            io.with_idle_applier(group, |applier, _| head = applier.stored_head());
+            io.with_idle_applier(group, |applier, _| {
+                (head, downtime) = (applier.stored_head(), applier.downtime());
+            });
         }
         !head.is_some_and(|it| terms.is_owed_nothing_by(&it))
+            && !downtime.is_some_and(|it| it.covers(terms.through, terms.expiry))
     });
     // The elections that wait here will clear them far more cheaply than collections would.
     let is_too_early = 2 * groups.len() > asked && io.budget().owes_elections();

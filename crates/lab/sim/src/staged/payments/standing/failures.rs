@@ -1,6 +1,6 @@
 //! Holders and neighbours that fail, and payments that are late or of unknown outcome.
 
-use super::{FAR_FUTURE, PAYMENTS, is_deposit, sale, transfer};
+use super::{FAR_FUTURE, PAYMENTS, is_deposit, on, sale, transfer};
 use crate::{
     event_queue::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -9,6 +9,7 @@ use crate::{
 use quillmark_ledger::{Answer, Step};
 use quillmark_model::{Body, NodeId};
 use quillmark_placement::Command;
+use quillmark_proto::Op;
 use std::{collections::BTreeSet, time::Duration};
 
 const BY_NEIGHBOUR: &str = "standing: payers named by a neighbour";
@@ -90,6 +91,38 @@ fn after_a_power_cut_a_sweep_collects_only_from_the_groups_that_have_changed() {
         simulation.start(node);
         simulation.process(node).budget.clock.observe(write_time);
     }
+    assert_eq!(simulation.shops_balance_within(10 * SECOND), 9);
+    assert_eq!(BTreeSet::from_iter(collected.try_iter()), [payer].into());
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_sweep_passes_over_the_groups_that_have_been_written_to_only_since_the_power_cut() {
+    let mut simulation = sale(|_| {});
+    let (holder, [payer, other]) = simulation.far_payers();
+    simulation.open_prepares(&[payer, other]);
+    simulation.withhold_deposits_of(holder);
+    simulation.pay_under_prepare(payer, 7);
+    simulation.nodes().for_each(|node| simulation.halt(node));
+    simulation.run_for(2 * SECOND);
+    let seals = simulation.capture(
+        |it| matches!(it, Packet::Step(.., step) if matches!(Step::of(step), Some(Step::Seal(_)))),
+    );
+    let (sender, collected) = std::sync::mpsc::channel();
+    simulation.network.filters.push(Box::new(move |_, _, packet| {
+        if let Packet::Step(_, group, step) = packet
+            && let Some(Step::Collect(_)) = Step::of(step)
+        {
+            _ = sender.send(*group);
+        }
+        false
+    }));
+    simulation.nodes().for_each(|node| simulation.start(node));
+    for group in [payer, other, payer, other] {
+        let write = simulation.order(on(group, Op::put("note", "1")), 10 * SECOND, 0);
+        simulation.outcome_within(10 * SECOND, write);
+    }
+    simulation.release(seals);
     assert_eq!(simulation.shops_balance_within(10 * SECOND), 9);
     assert_eq!(BTreeSet::from_iter(collected.try_iter()), [payer].into());
     simulation.demand_balanced_books();
