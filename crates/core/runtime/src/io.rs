@@ -44,6 +44,11 @@ pub trait Io {
     /// Whether the client's group asks for so much work that it is being paced.
     fn is_hot(ticket: &Self::Ticket) -> bool;
 
+    /// Whether the client's payment is part of a surge, and so gives way to other payments.
+    fn is_surging(_ticket: &Self::Ticket) -> bool {
+        false
+    }
+
     /// Whether the client has cancelled its request.
     fn is_withdrawn(ticket: &Self::Ticket) -> bool;
 

@@ -71,7 +71,8 @@ pub(crate) fn conclude<I: Io>(io: &I, mut all: Vec<Pending<I>>) {
 /// Takes clients' transactions whose first groups are led here.
 pub(crate) fn take<I: Io>(io: &I, requests: Vec<Unbegun<Waiter<I::Ticket>>>) {
     let payments = io.payments().expect("only then is any request taken for a payment");
-    carry_out(io, with_context(io, |context| payments.holder.take(requests, context)));
+    let is_surging = |it: &Waiter<_>| matches!(it, Waiter::Client(it) if I::is_surging(it));
+    carry_out(io, with_context(io, |it| payments.holder.take(requests, &is_surging, it)));
 }
 
 /// Takes what their payers' groups have made of some payments.

@@ -19,7 +19,14 @@ pub(super) type Candidate<T> = (Unbegun<T>, ForeignLegs, Moment);
 
 impl<T> Holder<T> {
     /// Takes valid transactions whose first groups are led here, and begins those that it can.
-    pub fn take(&self, requests: Vec<Unbegun<T>>, context: &Context<'_>) -> Output<T> {
+    ///
+    /// While payments are paced, one whose ticket `is_surging` gives way to the others.
+    pub fn take(
+        &self,
+        requests: Vec<Unbegun<T>>,
+        is_surging: &dyn Fn(&T) -> bool,
+        context: &Context<'_>,
+    ) -> Output<T> {
         let (mut output, mut payments) = (Output::default(), Vec::with_capacity(requests.len()));
         for request in requests {
             match ForeignLegs::of(request.legs(), request.group, context.groups) {
@@ -29,7 +36,7 @@ impl<T> Holder<T> {
         }
         if !payments.is_empty() {
             let mut state = self.lock();
-            state.pace(&mut payments, context, &mut output);
+            state.pace(&mut payments, is_surging, context, &mut output);
             state.begin_all(payments, context, &mut output);
         }
         output

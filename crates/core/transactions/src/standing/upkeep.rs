@@ -72,7 +72,7 @@ impl<T> Holder<T> {
         state.watch_neighbour(context, &mut output);
         state.tend_pauses(context, &mut output);
         let mut waiting = mem::take(&mut state.waiting);
-        state.pacing.release(&mut waiting, context.now);
+        state.pacing.release(&mut waiting, context.now, &mut output);
         state.begin_all(waiting, context, &mut output);
         state.send_what_is_due(context, &mut output);
         state.advance_checkpoint(context);

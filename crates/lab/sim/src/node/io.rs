@@ -96,6 +96,10 @@ impl Io for Host<'_> {
         crate::payments::CANCELLED.get() == Some(*ticket)
     }
 
+    fn is_surging(_: &AttemptId) -> bool {
+        crate::payments::IS_SURGING.get()
+    }
+
     fn is_hot(_: &AttemptId) -> bool {
         false
     }

@@ -28,6 +28,8 @@ const RESENDS: u8 = 6;
 thread_local! {
     /// The ticket whose call a staged test has cancelled. A ticket is asked that without its simulation.
     pub(crate) static CANCELLED: Cell<Option<AttemptId>> = const { Cell::new(None) };
+    /// Whether the payments that now arrive are part of a surge.
+    pub(crate) static IS_SURGING: Cell<bool> = const { Cell::new(false) };
 }
 
 impl Simulation {

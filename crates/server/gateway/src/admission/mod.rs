@@ -3,6 +3,7 @@
 //! Credits keep every later queue short by construction. As the node fills, the heaviest users meet
 //! a limit first: busy groups, then the connections with the most in flight, and only then everyone.
 //! The groups that ask for least are let in on any connection, and payments to hot groups give way to all quiet requests.
+//! Among those payments, a surge gives way to the rest.
 
 mod concurrency_limit;
 mod demand;
@@ -11,6 +12,7 @@ mod holdings;
 mod hot_groups;
 mod low_rate_exemption;
 mod occupancy;
+mod payment_flows;
 mod probing;
 mod shedding_order;
 #[cfg(test)]
@@ -27,9 +29,14 @@ use holdings::Holdings;
 use hot_groups::{HotGroups, Share};
 use low_rate_exemption::LowRateExemption;
 use occupancy::Occupancy;
+use payment_flows::{Flow, PaymentFlows};
 use quillmark_proto::{GroupWindow, HotSpot};
+use rustc_hash::FxBuildHasher;
 use shedding_order::SheddingOrder;
-use std::time::{Duration, Instant};
+use std::{
+    hash::BuildHasher,
+    time::{Duration, Instant},
+};
 use usual_load::UsualLoad;
 use window::Window;
 
@@ -89,6 +96,15 @@ pub(crate) struct Applicant<'a> {
     pub(crate) weight: Weight,
 }
 
+/// What is known of a payment's further legs. Any other request has none.
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct Legs {
+    /// The heat that such legs have given the hottest of their groups.
+    heat: f32,
+    /// A hash of those groups, in any order.
+    payees: u32,
+}
+
 /// Credits that are out, until given to [`Admission::release`].
 #[derive(Debug)]
 pub(crate) struct Grant {
@@ -99,6 +115,11 @@ pub(crate) struct Grant {
     pub(crate) hot: bool,
     /// Whether none of its groups is hot.
     is_quiet: bool,
+    /// Whether it is a payment with a leg in a hot group. If so, it counts towards the flow of its `payees`.
+    is_in_flow: bool,
+    payees: u32,
+    /// Whether that flow had a long queue in the node.
+    pub(crate) is_surging: bool,
 }
 
 /// Why a request was not let in.
@@ -141,6 +162,7 @@ pub(crate) struct Admission {
     demand: Demand,
     exemption: LowRateExemption,
     shedding_order: SheddingOrder,
+    payment_flows: PaymentFlows,
     /// It goes by quiet requests, and binds all.
     window: Window,
     /// It goes by payments, and binds only those. They wait for other groups, so their delay must not shut out the rest.
@@ -163,6 +185,7 @@ impl Admission {
             demand: Demand::new(now),
             exemption: LowRateExemption::new(now),
             shedding_order: SheddingOrder::new(now),
+            payment_flows: PaymentFlows::default(),
             window: Window::new(credits.widest_window(), credits.target_delay..LONGEST_DELAY, now),
             payment_window: Window::new(
                 credits.widest_window(),
@@ -183,19 +206,20 @@ impl Admission {
         applicants.iter().for_each(|applicant| self.heat.touch(applicant.group));
     }
 
-    /// Counts one of a payment's further legs, and returns the heat that such legs have given its group.
-    pub(crate) fn count_leg(&mut self, group: u64, account: &[u8], now: Instant) -> f32 {
+    /// Counts one of a payment's further legs, and adds it to `legs`.
+    pub(crate) fn count_leg(&mut self, legs: &mut Legs, group: u64, account: &[u8], now: Instant) {
         self.leg_heat.advance(now.max(self.now));
-        self.leg_heat.add(group, account, weight::LEAST_CHARGE as u32)
+        legs.heat = legs.heat.max(self.leg_heat.add(group, account, weight::LEAST_CHARGE as u32));
+        legs.payees = legs.payees.wrapping_add(FxBuildHasher.hash_one(group) as u32);
     }
 
     /// Refused requests add heat too, so that a group is judged by what it asks for.
     ///
-    /// A payment has the `leg_heat` of its hottest further leg. A full node judges it by that, however quiet its payer is.
+    /// A full node judges a payment by its hottest further leg, however quiet its payer is.
     pub(crate) fn admit(
         &mut self,
         applicant: Applicant<'_>,
-        leg_heat: f32,
+        Legs { heat: leg_heat, payees }: Legs,
         now: Instant,
     ) -> Result<Grant, Refused> {
         let Applicant { connection, group, account, weight } = applicant;
@@ -215,10 +239,18 @@ impl Admission {
         let usual_room = if is_quiet { self.usual_load.add() } else { 0 };
         let window = self.window().max(usual_room.min(self.credits.widest_window()));
         let size = window.min(payment_window.unwrap_or(u64::MAX));
+        let (flow, is_in_flow) = (Flow { payees, connection }, leg_heat > MAX_QUIET_HEAT);
+        let is_surging = is_in_flow && self.payment_flows.is_surging(flow);
+        // The surge makes room, since it then finds the node full.
+        let overtaken = match is_in_flow && !is_surging && !hot {
+            true => self.payment_flows.surge_places(),
+            false => 0,
+        };
         let verdict = if !self.group_has_room(group, share.as_ref(), charge.into()) {
             Err(Busy::Group)
         } else {
-            let check = |light| self.check_node(&applicant, size, heat > WARM_HEAT, light);
+            let check =
+                |light| self.check_node(&applicant, (size, overtaken), heat > WARM_HEAT, light);
             match check(goes_first) {
                 Err(_) if is_light => check(true).inspect(|()| self.exemption.spend()),
                 verdict => verdict,
@@ -241,8 +273,9 @@ impl Admission {
         if hot {
             self.hot_groups.add(group, connection, charge.into());
         }
-        if leg_heat > MAX_QUIET_HEAT {
+        if is_in_flow {
             self.shedding_order.note_payment(charge);
+            self.payment_flows.add(flow, places, is_surging);
         }
         self.connection_places.add(connection, places);
         Ok(Grant {
@@ -252,14 +285,21 @@ impl Admission {
             generation: self.occupancy.add(places),
             hot,
             is_quiet,
+            is_in_flow,
+            payees,
+            is_surging,
         })
     }
 
     /// Takes credits back. `took` is how long the request was in the node, if it ran. Returns
     /// the window to tell its client, if its group is hot.
     pub(crate) fn release(&mut self, grant: Grant, took: Option<Duration>) -> Option<GroupWindow> {
-        let Grant { connection, group, charge, generation, hot, is_quiet } = grant;
+        let Grant { connection, group, charge, generation, hot, is_quiet, .. } = grant;
         let places = self.places(charge);
+        if grant.is_in_flow {
+            let flow = Flow { payees: grant.payees, connection };
+            self.payment_flows.remove(flow, places, grant.is_surging);
+        }
         self.bytes -= u64::from(charge);
         self.group_bytes.remove(group, charge.into());
         self.connection_places.remove(connection, places);
@@ -331,10 +371,11 @@ impl Admission {
         held == 0 || held + charge <= self.credits.group_bytes
     }
 
+    /// The places that the applicant has `overtaken` do not count against the `window`, as long as the node has a reserve.
     fn check_node(
         &self,
         applicant: &Applicant<'_>,
-        window: u64,
+        (window, overtaken): (u64, u64),
         warm: bool,
         light: bool,
     ) -> Result<(), Busy> {
@@ -342,9 +383,10 @@ impl Admission {
         let occupied = self.occupancy.places();
         let has_reserve = occupied * 16 < self.credits.node_requests * 15;
         let is_spared = light && has_reserve;
+        let ahead = occupied.saturating_sub(if has_reserve { overtaken } else { 0 });
         // A warm group's only request may go further, so that no group is starved by its peers.
         let warm_limit = if self.group_bytes.of(group) == 0 { 7 } else { 6 };
-        if warm && !is_spared && occupied * 8 >= window * warm_limit {
+        if warm && !is_spared && ahead * 8 >= window * warm_limit {
             return Err(Busy::HeavyGroup);
         }
         if occupied >= self.credits.node_requests
@@ -359,7 +401,7 @@ impl Admission {
                 && has_reserve
                 && self.demand.is_modest(connection)
         };
-        if occupied >= window && held >= share && !is_spared && !may_burst() {
+        if ahead >= window && held >= share && !is_spared && !may_burst() {
             return Err(Busy::HeavyConnection);
         }
         Ok(())

@@ -25,16 +25,23 @@ impl Port {
     fn ask(&mut self, connection: u64, group: u64, charge: u32) -> Result<Grant, Busy> {
         let weight = Weight { charge };
         let applicant = Applicant { connection, group, account: &group.to_be_bytes(), weight };
-        self.admission.admit(applicant, 0.0, self.now).map_err(|refused| refused.limit)
+        self.admission.admit(applicant, Legs::default(), self.now).map_err(|refused| refused.limit)
     }
 
     /// Pays `merchant` from a group that has never been asked for.
     fn pay(&mut self, connection: u64, merchant: u64) -> Result<Grant, Busy> {
+        self.pay_all(connection, &[merchant])
+    }
+
+    fn pay_all(&mut self, connection: u64, payees: &[u64]) -> Result<Grant, Busy> {
         self.last_group += 1;
         let weight = Weight { charge: SMALL };
         let applicant = Applicant { connection, group: self.last_group, account: b"payer", weight };
-        let heat = self.admission.count_leg(merchant, b"merchant", self.now);
-        self.admission.admit(applicant, heat, self.now).map_err(|refused| refused.limit)
+        let mut legs = Legs::default();
+        payees
+            .iter()
+            .for_each(|&it| self.admission.count_leg(&mut legs, it, b"merchant", self.now));
+        self.admission.admit(applicant, legs, self.now).map_err(|refused| refused.limit)
     }
 
     /// Asks for a group that has never been asked for.

@@ -102,6 +102,11 @@ impl Ticket {
     pub fn hot(&self) -> bool {
         self.0.as_ref().is_some_and(|open| open.grant.hot)
     }
+
+    /// Whether it is a payment, and those like it had a long queue in the node when it was let in.
+    pub fn is_surging(&self) -> bool {
+        self.0.as_ref().is_some_and(|open| open.grant.is_surging)
+    }
 }
 
 /// Returns the credits under one lock, and takes a stream's lock once for each run of its replies.

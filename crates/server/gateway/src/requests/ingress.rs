@@ -2,7 +2,7 @@
 
 use crate::{
     Admitted, Backend, Ticket,
-    admission::{Applicant, Grant, Refused},
+    admission::{Applicant, Grant, Legs, Refused},
     connection::caller::Caller,
     replies::ticket::{Destination, Open},
     requests::{deadline::CallDeadline, outline::Outline, service::LedgerService},
@@ -162,11 +162,10 @@ impl<B: Backend> LedgerService<B> {
         let mut admission = self.shared.admission.lock();
         admission.expect(&applicants);
         let verdicts = Few::from_iter(applicants.iter().zip(requests).map(|(&it, request)| {
-            let mut heat = 0.0_f32;
-            request.visit_payees(|it| {
-                heat = heat.max(admission.count_leg(group_of(it, groups), it, now))
-            });
-            admission.admit(it, heat, now)
+            let mut legs = Legs::default();
+            request
+                .visit_payees(|it| admission.count_leg(&mut legs, group_of(it, groups), it, now));
+            admission.admit(it, legs, now)
         }));
         drop(admission);
         if verdicts.iter().flatten().any(|grant| !grant.hot) {

@@ -65,6 +65,10 @@ impl Io for Node {
         ticket.hot()
     }
 
+    fn is_surging(ticket: &Ticket) -> bool {
+        ticket.is_surging()
+    }
+
     fn is_withdrawn(ticket: &Ticket) -> bool {
         ticket.is_withdrawn()
     }

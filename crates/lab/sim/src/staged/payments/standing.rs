@@ -8,7 +8,7 @@ mod warm;
 use super::{GROUPS, market, on, transfer};
 use crate::{
     event_queue::{MILLISECOND, Micros, SECOND},
-    payments::whole,
+    payments::{IS_SURGING, whole},
     simulation::Simulation,
     world::Packet,
 };
@@ -162,6 +162,27 @@ fn a_surge_that_is_paced_is_served_at_that_pace_and_the_rest_is_refused() {
     assert_eq!(served_after(SECOND), 22);
     payments.holder.set_pace(None);
     simulation.pay_under_prepare(payer, 1);
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_usual_payment_overtakes_a_surge_that_is_paced() {
+    let mut simulation = sale(|_| {});
+    simulation.open_prepares(&Vec::from_iter(1..GROUPS));
+    let (holder, [payer, other]) = simulation.far_payers();
+    let payments = simulation.process(holder).coordinator.payments.clone().unwrap();
+    payments.holder.set_pace(100.try_into().ok());
+    IS_SURGING.set(true);
+    let surge = Vec::from_iter((0..60).map(|_| simulation.ask(transfer(payer, 0, 1, None))));
+    simulation.run_for(5 * MILLISECOND);
+    IS_SURGING.set(false);
+    for _ in 0..5 {
+        let usual = simulation.ask(transfer(other, 0, 1, None));
+        assert!(matches!(simulation.outcome_within(20 * MILLISECOND, usual), Outcome::Done(_)));
+    }
+    simulation.run_for(SECOND);
+    let served = surge.iter().filter(|&&it| simulation.oracle.books.reply(it).is_some());
+    assert_eq!(served.count(), 22);
     simulation.demand_balanced_books();
 }
 

@@ -65,3 +65,44 @@ fn a_flood_of_payments_alone_keeps_a_short_queue_and_leaves_the_window_of_writes
     assert!(delays[delays.len() / 2] < 100 * MILLISECOND, "{:?}", delays[delays.len() / 2]);
     assert_eq!(port.admission.window(), widest);
 }
+
+/// Every payment has a leg in one fee account. The node serves six a millisecond, and a surge's last.
+/// Like the pacing of payments, it refuses those once 200 ms of them wait.
+#[test]
+fn a_surge_of_payments_is_refused_and_the_others_are_not() {
+    const FEES: u64 = 999;
+    // Its connections and its merchants. The usual payments come on connection 0, and a fifth go to merchant 0.
+    for (connections, merchants) in [(1..5, 1), (1..5, 5), (1..1_000, 1), (0..1, 1)] {
+        let (mut port, mut queues) = (Port::new(), [VecDeque::new(), VecDeque::new()]);
+        let (mut surge, mut refused) = (connections.clone().cycle(), [0, 0]);
+        // A usual payment can be told from the surge by its merchant, or by a connection that holds far less.
+        let is_alike = connections.start == 0 || connections.end > 100;
+        for millisecond in 0..4_000 {
+            port.now += MILLISECOND;
+            let usual = [0, 1].map(|it| 2 * millisecond + it).map(|it| match it % 5 {
+                0 if !is_alike => (0, 0),
+                _ => (0, 10 + it % 900),
+            });
+            let sale = (0..20).map(|it| (surge.next().unwrap(), it % merchants));
+            let sale = sale.filter(|_| millisecond >= 500).map(|it| (it, 1));
+            for ((connection, merchant), kind) in sale.chain(usual.map(|it| (it, 0))) {
+                match port.pay_all(connection, &[merchant, FEES]) {
+                    Ok(it) if it.is_surging && queues[1].len() >= 1_200 => {
+                        port.admission.release(it, None);
+                        refused[kind] += u32::from(millisecond >= 2_000);
+                    }
+                    Ok(it) => queues[usize::from(it.is_surging)].push_back((it, port.now)),
+                    Err(_) => refused[kind] += u32::from(millisecond >= 2_000),
+                }
+            }
+            for _ in 0..6 {
+                let next = queues.iter_mut().find_map(VecDeque::pop_front);
+                let Some((grant, admitted)) = next else { break };
+                port.admission.observe_payment(port.now - admitted);
+                port.admission.release(grant, None);
+            }
+        }
+        let is_right = refused[0] == 0 && (25_000..35_000).contains(&refused[1]);
+        assert!(is_right, "{refused:?} with {connections:?} and {merchants} merchants");
+    }
+}
