@@ -192,6 +192,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 230. [Account rules and holds](230-rules-and-holds.md). They are reserved keys that a vote checks, and a hold expires with no write.
 320. [Tenants](320-tenants.md). The prefix is in the name that gives a certificate its role, and a method is refused unless it is confined.
 321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.
+400. [Remembering the span in which a group was idle](400-idle-spans.md). A sweep passes over groups that have changed only since the restart.
+401. [Telling a surge from the usual payments](401-telling-a-surge-apart.md). The payees and connections that build a queue go last.
 231. [Payments that can be found](231-finding-payments.md). History's preimages are the index, and only the first account lists the legs.
 232. [Sums and listings by a survey](232-surveys.md). The nodes read copies while they are written, and each head's sums validate that.
 233. [Restoring to a point in time](233-point-in-time-restore.md). The command rebuilds the accounts that differ, and runs an ordinary restore.
