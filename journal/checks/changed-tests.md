@@ -2279,3 +2279,15 @@ The black-box test `a_sole_survivor_that_has_restarted_has_a_present` demanded j
 After the same two restarts it demands a read, a statement, an export, a backup and a time from `Now` that is not ahead. Once the other nodes run, it demands a write with the true date.
 
 The oracles lost their excuses for a sole survivor's clock, and count five or three voters as the product does.
+## The independent check's dates, and its wait
+
+A model that had written none of [that check](independent-check-0.4.md#the-third-run-which-printed-broken) made these changes. **They have not yet had a second reading.**
+
+| Change | Why it is as strict |
+|---|---|
+| A write may be dated ahead by 3 s plus the clocks' error, if all nodes started with clocks that were ahead after it was sent and before it was answered. | The test was wrong, since that is [the promise](../../docs/guarantees.md#dates). The same writes are judged as before. One that was answered before the start gets no allowance, and nor does a date that is behind. A lasting step of the clocks gives none either. |
+| While `cluster wait` runs, the rig starts any node that has exited. | The exit is recorded as before, and breaks the promise about processes. The limits of 90 s are the same. The cluster then meets further faults, where it used to wait in vain for three minutes. |
+
+Three new lies are planted, and each was caught: a date that is further ahead than the clocks allow, one that is ahead before the start, and one that is behind.
+In the same record, a write that was made 6 s ahead broke the promise, and no longer did once it spanned a start with clocks 4 s ahead. The record of the third run was not judged again, as it lacks the new row.
+A node that was killed 2 s into a wait was started again and reported, and the wait ended after 6 s.

@@ -102,15 +102,16 @@ The cluster `five` had been recorded in full, but the run's time limit ended its
 
 **The date.** The checker judges every write that was *sent* before it announces a restart with wrong clocks. This write was sent 0.9 s before that, through the Rust client, and answered 6.7 s later.
 Meanwhile all four nodes had been restarted with clocks 2.7 to 3.3 s ahead, and the write's date lies after that restart. The other writes of that second were up to 3.3 s ahead too, and no write that was answered before the restart was ahead at all.
-The checker should judge such a write only against the true time plus the clocks' error. It still has this mistake.
+The checker [now judges](changed-tests.md#the-independent-checks-dates-and-its-wait) such a write against the true time plus the clocks' error.
 
 **The wait.** The rig takes `--timeout` for a limit on the whole wait, but that limits each answer. So each of its two waits ran for the 90 s after which the rig kills a command. Both clusters met no further fault after that.
+The rig now starts a node that exits during such a wait, and still reports the exit.
 
 No failure was put down to a stall of the machine.
 
 ## The check can fail
 
-- Each run plants 24 lies in a true record, one at a time, such as a lost credit, a stale read, a `BUSY` payment that ran, and a capture after its expiry. There is one for every promise, and each must be caught under that very promise. All were. The first run's record had no place for one of them, so that lie was changed and all were planted again.
+- Each run plants 27 lies (24 in the first three runs) in a true record, one at a time, such as a lost credit, a stale read, a `BUSY` payment that ran, and a capture after its expiry. There is one for every promise, and each must be caught under that very promise. All were. The first run's record had no place for one of them, so that lie was changed and all were planted again.
 - With `--faults all_disks_go_back`, real nodes lose 3 s of writes. The check reported 2,086 lost writes, and twelve of the 17 promises as broken.
 
 ## What else it saw

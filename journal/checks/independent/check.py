@@ -81,7 +81,11 @@ def check_versions(record: Record, verdict: Verdict) -> None:
 def check_date(record: Record, write: Request, verdict: Verdict) -> None:
     if write.time and write.sent < min([NEVER, *(it[0] for it in record.rows["undated"])]):
         moment = write.time - record.wall_offset
-        error = max(write.sent - moment, moment - write.got, 0) / SECOND
+        # It may have run after all nodes had started with clocks that were ahead. Clocks that are
+        # behind excuse nothing, since ledger time does not go back.
+        starts = record.rows["wrong start"]
+        ahead = max([0, *(nanos for at, nanos in starts if write.sent < at < write.got)])
+        error = max(write.sent - moment, moment - write.got - ahead, 0) / SECOND
         verdict.note("seconds by which a date was wrong", error)
         verdict.demand("dates", error <= 3, "wrong by", error, write)
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from api import SECOND, Message, pb, read_rows
 from check import judge
-from record import NEVER, Record, Request
+from record import NEVER, Copy, Record, Request
 
 BUSY = pb.Reply(refusal={"reason": "BUSY"})
 
@@ -155,9 +155,26 @@ class Liar:
         name, rows = self.payment().id, self.record.rows["batch"]
         rows[:] = [it for it in rows if name not in it[1]]
 
+    def shifted(self, seconds: int) -> Copy:
+        """A payment's only copy, moved so that its date is that far ahead of its answer."""
+        payment = self.payment()
+        copy: Copy = payment.copies[0]
+        copy.got = payment.time - self.record.wall_offset - seconds * SECOND
+        copy.sent = copy.got - SECOND
+        return copy
+
     def dates_a_write_is_dated_late(self) -> None:
         copy = self.payment().copies[0]
         copy.sent, copy.got = copy.sent - 9 * SECOND, copy.sent - 8 * SECOND
+
+    def dates_one_is_further_ahead_than_the_clocks_with_which_all_started(self) -> None:
+        self.record.rows["wrong start"].append((self.shifted(8).got - 1, 4 * SECOND))
+
+    def dates_one_is_ahead_before_all_start_with_wrong_clocks(self) -> None:
+        self.record.rows["wrong start"].append((self.shifted(4).got + 1, 20 * SECOND))
+
+    def dates_one_is_behind_after_all_start_with_clocks_that_are_behind(self) -> None:
+        self.record.rows["wrong start"].append((self.shifted(-5).got - 1, -20 * SECOND))
 
     def deadlines_a_late_write_ran(self) -> None:
         self.payment().message.deadline_unix_micros -= 60 * 10**6
