@@ -55,6 +55,7 @@ mod init;
 mod inodes;
 mod interim_disks;
 mod internal_messages;
+mod interrupted_repairs;
 mod interruptions;
 mod laggards;
 mod lanes;

@@ -82,9 +82,12 @@ impl Nemesis {
             match copy.filter(|it| (it.replica, it.copy) == name) {
                 Some(it)
                     if (it.finding(), it.standing()) == (Finding::Sound, Standing::Serving) => {}
-                Some(copy) => unmended.push((node, group, copy)),
+                Some(it) => unmended.push((node, group, it.standing(), it.finding(), it.index)),
                 None => {
                     self.damaged.remove(&group);
+                    self.run.note(format_args!(
+                        "  node {node}'s damaged copy of group {group} is gone"
+                    ));
                     self.run.count("damaged copies replaced or moved away", 1);
                 }
             }

@@ -12,6 +12,8 @@ use tonic::Code;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A node that has just lost its data may not have told anyone yet, so one look is not enough.
 const WHOLE_POLLS: u32 = 4;
+/// A node's status may list thousands of groups, and the timeline gets five rounds a second.
+const MAX_REASON_CHARS: usize = 1_000;
 
 impl Nemesis {
     /// Ends every fault, one node at a time and in no particular order.
@@ -125,7 +127,14 @@ impl Nemesis {
         while streak < WHOLE_POLLS {
             sleep(POLL_INTERVAL).await;
             self.notice_exits();
-            match self.check_whole(end).await {
+            let round = self.check_whole(end).await;
+            run.note(match &round {
+                Ok(()) => format!("  a good round, {} of {WHOLE_POLLS} in a row", streak + 1),
+                Err(error) => {
+                    format!("  a round failed: {:.MAX_REASON_CHARS$}", format!("{error:#}"))
+                }
+            });
+            match round {
                 Ok(()) if held.is_ok() => streak += 1,
                 Err(_) if Instant::now() < end && self.all_running() => streak = 0,
                 outcome => {

@@ -185,7 +185,11 @@ impl Data for State {
 
     fn set_unreadable(&self, group: GroupId, is_unreadable: bool) {
         match is_unreadable {
-            true => _ = self.marks().note_unreadable(group),
+            true if self.marks().note_unreadable(group) => tracing::error!(
+                group,
+                "this node's copy has given a wrong result, and is being replaced"
+            ),
+            true => {}
             false => self.marks().release(group),
         }
     }

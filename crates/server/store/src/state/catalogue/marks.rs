@@ -119,6 +119,11 @@ impl Marks {
         })
     }
 
+    /// Whether the group is among the [`Marks::troubled_groups`].
+    pub(super) fn is_troubled(&self, group: GroupId) -> bool {
+        self.known.lock().has(group)
+    }
+
     /// The groups whose copies have this mark.
     pub fn groups_marked(&self, mark: Mark) -> Vec<GroupId> {
         let known = self.known.lock();

@@ -55,6 +55,9 @@ impl Catalogue {
                 let new = Some(applied).filter(|it| it.replica == old.replica);
                 Garbage { group, copy: old.copy, reason: self.fate_of(group, old, new) }
             });
+        if replaced.is_some() && self.marks.is_troubled(group) {
+            tracing::warn!(group, "a snapshot has replaced this node's unfit copy");
+        }
         // An initial copy was never listed.
         let unlisting = (applied.copy != CopyId::BOOTSTRAP)
             .then(|| deletion(Key::Garbage(group, applied.copy)));
@@ -68,6 +71,9 @@ impl Catalogue {
     /// A replica that has no copy is cleaned up like any other, so call this once per replica.
     pub(crate) fn destroy(&self, group: GroupId) {
         let old = self.engine.applied(group);
+        if self.marks.is_troubled(group) {
+            tracing::warn!(group, "this node's unfit copy has been removed with its replica");
+        }
         let copy = old.as_ref().map_or_else(|| self.arrivals.fresh_copy(), |it| it.copy);
         let reason = old.map_or(Reason::Removed, |old| self.fate_of(group, old, None));
         let garbage = Garbage { group, copy, reason };
