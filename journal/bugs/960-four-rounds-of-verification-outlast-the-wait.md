@@ -1,6 +1,7 @@
 # 960. A run of `quillmark chaos` failed while it verified the same copies for the fifth time
 
-**Status:** open. The run counts as failed. It was examined by a model-made reading of its logs and of the code, and was not repeated. No code or limit was changed.
+**Status:** open. The run counts as failed. It was examined by a model-made reading of its logs and of the code, and was not repeated. No limit was changed.
+[A later search](#whether-a-repair-can-be-lost) found no way to lose a repair, and added the lines that the logs lacked.
 
 **Found by:** `quillmark chaos --duration 30m`, seed 727037576, at 67720940, in the `quick` build, on 32 cores at a load average of 110 to 240.
 It stopped after 1,177 s with "moves or rebuilds left stuck: node 7 has not proved group 0 in 2.0s". Every count of safety was 0.
@@ -49,7 +50,39 @@ If rounds 2 to 4 were good, the fifth was the last that was needed, and the wait
 The run covered 1,178 s of its 1,800. After such a violation it skips the last wait, and with it the last look at damaged copies and `confirm_removals`.
 So "0 groups that did not recover" does not settle the first point, as a group serves with two sound copies.
 
-## What would settle it
+## Whether a repair can be lost
 
-The timeline should record why each round failed, since the message names only the last reason. Then the same seed should be run on a machine that is not overloaded, with both results reported.
-The check could also verify a sound copy once in a wait, and not in every round. That changes a fault test, so it needs [a second reading](../checks/changed-tests.md).
+The run's data was gone by then, so the two copies stay untraced. A model-made reading of `node/integrity/repair.rs` and of what it calls found no way in which another node's stop loses a repair.
+
+- The mark on the copy is the only record of the work, and the node looks at every marked copy again after at most 30 s, or at once when a member comes or goes. Only a replacement, a removal or a sound verification lifts the mark.
+- A question to another node ends when its connection does, or at most 5 s after that node has fallen silent. The next voter is then asked.
+- A copy that is out of service and gets no snapshot returns to service, and is not taken out again for 50 s, or 600 s if its group had a leader. It borrows records meanwhile. That is a delay, and it follows the line that these two copies lacked.
+
+**The missing line has an ordinary cause.** The next write that uses a lost overwrite has another result than on the other replicas. They outvote the copy, whose replica then asks for a snapshot by itself. That wrote nothing to the log.
+
+[A trial on three real nodes](960-random-stops.patch) damaged 12 copies on one node under load, half of them by a lost overwrite, and verified them. Within 350 ms another node was killed, stopped cleanly or paused, for up to 3 s.
+
+| In 45 rounds, at a load average of 100 to 240 | |
+|---|---|
+| Copies damaged, and replaced | 540 and 540 |
+| The longest time from the verifications until all 12 were sound | 6.3 s |
+| Failed verifications that were logged | 453 |
+| Copies that the repair took out of service, with its line | 274 |
+| Copies that were outvoted | 269 |
+
+So about 180 copies left just the trace that groups 903 and 437 did, and all of them were replaced.
+
+A first form of the trial also had eight writers put 8 KiB values into one of those groups without a pause. It failed in its twelfth round, when the verifications outlasted the harness's 55 s.
+That group's growth is the likely cause, and was not measured: the rounds had lengthened from 1 s to 33 s, and its last replacement took 26 s where the others' took 3 s at most.
+
+## What has changed
+
+- A node logs that a copy has been outvoted, and that a snapshot has replaced an unfit copy or that one has been removed.
+- The timeline records each round of the wait, why it failed, and when each damaged copy was found gone.
+- `a_repair_ends_though_a_node_that_it_asks_falls_silent` and `a_repair_ends_though_a_node_stops_once_the_copy_is_out_of_service` stage both moments. They fix nothing, and would fail before this only for the missing lines.
+
+## What remains
+
+The wait still verifies every sound copy on its list four times, and the hot groups grow throughout a run. So a long run on an overloaded machine can fail in the same way again.
+In a run of 150 s at a load average of 240 to 460, which passed, one good round took up to 4.9 s though the hot groups were still small.
+The check could verify a sound copy once in a wait, and not in every round. That changes a fault test, so it needs [a second reading](../checks/changed-tests.md).

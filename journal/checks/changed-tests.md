@@ -2291,3 +2291,8 @@ A model that had written none of [that check](independent-check-0.4.md#the-third
 Three new lies are planted, and each was caught: a date that is further ahead than the clocks allow, one that is ahead before the start, and one that is behind.
 In the same record, a write that was made 6 s ahead broke the promise, and no longer did once it spanned a start with clocks 4 s ahead. The record of the third run was not judged again, as it lacks the new row.
 A node that was killed 2 s into a wait was started again and reported, and the wait ended after 6 s.
+
+## The rounds of chaos's wait
+
+For [bug 960](../bugs/960-four-rounds-of-verification-outlast-the-wait.md), the timeline gets a line for each round, and for each damaged copy that is gone. A round's failure names each copy's standing, finding and index, and no longer its whole report.
+The limits, the calls and the verdicts are the same.
