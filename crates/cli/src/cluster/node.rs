@@ -68,7 +68,7 @@ pub(crate) struct Flags {
     /// How long a node may be down before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = crate::duration::parse)]
     repair_after: Duration,
-    /// How often every copy is read, and proved against its sums. 0s means never
+    /// How often every copy is read, and verified against its checksums. 0s means never
     #[arg(long, default_value = "24h", value_parser = crate::duration::parse)]
     scrub_every: Duration,
     // Gains encryption, and callers with names and roles. Off because it needs certificates first.
