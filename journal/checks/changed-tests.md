@@ -2268,7 +2268,7 @@ A second, model-made reading of 7cbd42ad, the fix of [bug 936](../bugs/936-test-
 
 ## The sole survivor's clock
 
-**Awaits a second reading.** Three staged tests demanded that a sole survivor's ledger time follow its own clock, which is the cause of [bug 955](../bugs/955-old-map-trusts-the-survivors-clock.md).
+Three staged tests demanded that a sole survivor's ledger time follow its own clock, which is the cause of [bug 955](../bugs/955-old-map-trusts-the-survivors-clock.md).
 They were `a_sole_survivor_follows_no_jump_of_its_clock_that_lasts_under_a_minute` and the two `a_sole_survivor_follows_the_correction_of_a_clock_…`. Two tests in `staged/clock_voters.rs` replace them.
 
 - A survivor that has kept running must keep the true time through a jump of any length, where 59 s were demanded.
@@ -2296,3 +2296,6 @@ A node that was killed 2 s into a wait was started again and reported, and the w
 
 For [bug 960](../bugs/960-four-rounds-of-verification-outlast-the-wait.md), the timeline gets a line for each round, and for each damaged copy that is gone. A round's failure names each copy's standing, finding and index, and no longer its whole report.
 The limits, the calls and the verdicts are the same.
+
+A second, model-made reading of a886f72d accepts these replacements. The old tests demanded the very rule that misdated writes. The new ones demand the true time in more cases,
+and both oracles have lost their excuse for a sole survivor. The one demand that is gone is the stated price, and it concerns a refusal and no answer.
