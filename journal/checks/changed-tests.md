@@ -2279,9 +2279,11 @@ The black-box test `a_sole_survivor_that_has_restarted_has_a_present` demanded j
 After the same two restarts it demands a read, a statement, an export, a backup and a time from `Now` that is not ahead. Once the other nodes run, it demands a write with the true date.
 
 The oracles lost their excuses for a sole survivor's clock, and count five or three voters as the product does.
+
 ## The independent check's dates, and its wait
 
-A model that had written none of [that check](independent-check-0.4.md#the-third-run-which-printed-broken) made these changes. **They have not yet had a second reading.**
+A model that had written none of [that check](independent-check-0.4.md#the-third-run-which-printed-broken) made these changes. A second, model-made reading of 35a324e0 accepts both.
+The allowance reaches only writes that were open at such a start, and an exit still breaks its promise.
 
 | Change | Why it is as strict |
 |---|---|
