@@ -2280,6 +2280,9 @@ After the same two restarts it demands a read, a statement, an export, a backup 
 
 The oracles lost their excuses for a sole survivor's clock, and count five or three voters as the product does.
 
+A second, model-made reading of a886f72d accepts these replacements. The old tests demanded the very rule that misdated writes. The new ones demand the true time in more cases,
+and both oracles have lost their excuse for a sole survivor. The one demand that is gone is the stated price, and it concerns a refusal and no answer.
+
 ## The independent check's dates, and its wait
 
 A model that had written none of [that check](independent-check-0.4.md#the-third-run-which-printed-broken) made these changes. A second, model-made reading of 35a324e0 accepts both.
@@ -2298,6 +2301,3 @@ A node that was killed 2 s into a wait was started again and reported, and the w
 
 For [bug 960](../bugs/960-four-rounds-of-verification-outlast-the-wait.md), the timeline gets a line for each round, and for each damaged copy that is gone. A round's failure names each copy's standing, finding and index, and no longer its whole report.
 The limits, the calls and the verdicts are the same.
-
-A second, model-made reading of a886f72d accepts these replacements. The old tests demanded the very rule that misdated writes. The new ones demand the true time in more cases,
-and both oracles have lost their excuse for a sole survivor. The one demand that is gone is the stated price, and it concerns a refusal and no answer.
