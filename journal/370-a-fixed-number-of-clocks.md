@@ -40,6 +40,7 @@ Five real nodes were staged as in bug 922, once for each row. The clocks of node
 | With the fix | An hour ahead | The time of day did not follow in 80 s, and the writes after that had the true date. |
 
 All of 2,400 seeds passed, 400 each from 0, 170, 250, 260, 9,000 and 9,400 million. Their oracles no longer excuse a sole survivor's clock.
+Among some 7,000 later seeds, three met the first price, and the oracle of service [had to learn it](checks/changed-tests.md#service-by-two-restarted-nodes-of-five).
 Four tests that demanded the old rule [were replaced](checks/changed-tests.md#the-sole-survivors-clock).
 
 ## Wrong guesses

@@ -2301,3 +2301,11 @@ A node that was killed 2 s into a wait was started again and reported, and the w
 
 For [bug 960](../bugs/960-four-rounds-of-verification-outlast-the-wait.md), the timeline gets a line for each round, and for each damaged copy that is gone. A round's failure names each copy's standing, finding and index, and no longer its whole report.
 The limits, the calls and the verdicts are the same.
+
+## Service by two restarted nodes of five
+
+**Awaits a second reading.** After [the number of voting clocks was fixed](../370-a-fixed-number-of-clocks.md), seeds 173003764, 303003814 and 303003888 failed with "has a connected majority, and does not serve".
+A print of each node's map and clock showed the same in all three. The cluster had five or six nodes that were not retired, and its metadata group had shrunk to three. Two of its members reached only each other, and neither had had the cluster clock since it started.
+
+Those two cannot tell their state from that in which theirs are the two wrong clocks, so refusing writes is what the guarantee demands. `two_nodes_of_five_start_the_clock_once_a_third_runs_on_an_empty_disk` demands it too.
+The oracle's `can_date` now excuses a node that has no clock and can inherit none, if it reaches fewer than three nodes, itself included, of five or more. With any third node in reach, service is owed as before.

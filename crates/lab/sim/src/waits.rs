@@ -20,6 +20,7 @@ use quillmark_control::View;
 use quillmark_model::{
     Disk, GroupId, METADATA_GROUP, Membership, NodeId, PeerLogPosition, ReplicaId, World,
 };
+use quillmark_placement::NodeState;
 use std::collections::BTreeSet;
 
 /// Nodes that all reach one another.
@@ -68,11 +69,17 @@ impl Simulation {
 
     /// Whether one of the group's nodes in `clique` has had the cluster clock, or must get it.
     /// It must if it reaches a neighbour or a node of the metadata group that has had it, or most of those nodes.
+    /// In a cluster of five or more that takes three nodes in all, since two may be the two whose clocks are wrong.
     fn can_date(&self, group: GroupId, clique: &Clique) -> bool {
         // The nodes that have a later map may all be away.
         let maps = self.views(clique).map(View::map);
         let Some(map) = maps.max_by_key(|it| it.version()) else { return true };
         let voters = &map.metadata().wanted;
+        let unretired = map.nodes().iter().filter(|(_, it)| it.standing != NodeState::Retired);
+        let nodes = Vec::from_iter(unretired.map(|(&node, _)| node));
+        let has_enough_clocks = |node| {
+            nodes.len() < 5 || nodes.iter().filter(|&&it| self.reaches(node, it)).count() >= 3
+        };
         let has_had = |node| self.running(node).is_some_and(|it| it.has_had_write_time);
         let can_date = |node: NodeId| {
             let is_reached =
@@ -81,7 +88,7 @@ impl Simulation {
             let mut sources =
                 map.neighbours(node).into_iter().chain(voters.iter().map(|it| it.node()));
             let inherits = sources.any(|it| has_had(it) && self.reaches(node, it));
-            has_had(node) || inherits || 2 * reached > voters.len()
+            has_had(node) || inherits || 2 * reached > voters.len() && has_enough_clocks(node)
         };
         let nodes = self.members(group).into_iter().map(ReplicaId::node);
         group == METADATA_GROUP || nodes.filter(|it| clique.contains(it)).any(can_date)
