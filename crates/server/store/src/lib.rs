@@ -46,8 +46,8 @@ pub use space::DiskSpace;
 pub use spool::Spool;
 pub use start_over::set_aside;
 pub use state::{
-    AccountUsage, Arrivals, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks, Origin,
-    Shelved, SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk,
+    AccountUsage, Arrivals, Borrowed, ChunkBuilder, Cleanup, Engine, Fault, Legacy, Mark, Marks,
+    Origin, Shelved, SnapshotReader, Staging, State, Tables, Usage, Warming, decode_chunk,
     deletions_passed, disk_reads::reads_under_way,
 };
 pub use store::Store;

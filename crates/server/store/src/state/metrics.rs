@@ -42,7 +42,9 @@ impl State {
             state.tables().caches.filter_index.index_bytes() as u64
         });
         let help = "Memory that filters and indexes have borrowed, beyond the store's share.";
-        gauge("state_borrowed_bytes", help, |state| state.tables().borrowed_memory().unwrap_or(0));
+        gauge("state_borrowed_bytes", help, |state| {
+            state.tables().borrowed_memory().map_or(0, |it| it.held)
+        });
         let help = "Balances in the state store's files, counting overwritten ones until a merge.";
         gauge("state_balances", help, |state| state.tables().usage().numbers);
         let help = "How many balances fit in this node's memory.";

@@ -31,6 +31,7 @@ mod tables;
 mod tombstone_ranges;
 mod warming;
 
+pub use caches::Borrowed;
 pub use catalogue::cleanup::Cleanup;
 pub use catalogue::compat::legacy::Legacy;
 pub use catalogue::marks::Marks;

@@ -159,7 +159,7 @@ fn filters_that_do_not_fit_are_loaded_with_a_loan_and_given_up_when_it_is_called
     assert!(unknown_keys(&node) > 5_000 && tables.borrowed_memory().is_some());
     tables.lend_memory(64 << 20);
     eventually(|| unknown_keys(&node) < 250);
-    assert!(tables.borrowed_memory().is_some_and(|bytes| bytes < 8 << 20));
+    assert!(tables.borrowed_memory().is_some_and(|it| it.held < 8 << 20));
     tables.lend_memory(0);
     eventually(|| unknown_keys(&node) > 5_000);
 }

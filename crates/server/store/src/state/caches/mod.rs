@@ -37,6 +37,15 @@ pub(super) struct Caches {
     reviewed_loan: AtomicUsize,
 }
 
+/// The memory that the caches have or need beyond the store's own share, in bytes.
+#[derive(Debug, Clone, Copy)]
+pub struct Borrowed {
+    /// What they hold beyond it.
+    pub held: u64,
+    /// The least loan with which all filters stay in memory.
+    pub wanted_by_filters: u64,
+}
+
 pub(super) struct BlockCache {
     blocks: Cache,
     block_bytes: AtomicUsize,
@@ -81,6 +90,11 @@ impl Caches {
         Caches { balances, filter_index, blocks, capacity, loan, reviewed_loan }
     }
 
+    /// What filters can count on, since it cannot be called in.
+    fn own_share_of_filters(&self) -> usize {
+        (self.capacity - self.balances.bytes()) / 16 * 15
+    }
+
     /// The most that filters may take now.
     pub(super) fn share_of_filters(&self) -> usize {
         (self.capacity + self.loan.load(Relaxed) - self.balances.bytes()) / 16 * 15
@@ -96,14 +110,18 @@ impl Caches {
         self.blocks.raw().set_capacity(bytes);
     }
 
-    /// What they hold beyond the store's own share. `None` if that share is enough, and nothing is lent.
-    pub(super) fn borrowed(&self) -> Option<usize> {
+    /// `None` if the store's own share is enough, and nothing is lent.
+    pub(super) fn borrowed(&self) -> Option<Borrowed> {
         let wanted =
             self.balances.bytes() + self.filter_index.wanted_bytes() + self.wanted_by_blocks();
         let held =
             || self.balances.bytes() + self.filter_index.bytes() + self.blocks.blocks.get_usage();
-        (wanted > self.capacity || self.loan.load(Relaxed) > 0)
-            .then(|| held().saturating_sub(self.capacity))
+        // This undoes `share_of_filters`, and leaves room for the filters of the next files.
+        let least = self.balances.bytes() + self.filter_index.wanted_bytes() / 8 * 9;
+        (wanted > self.capacity || self.loan.load(Relaxed) > 0).then(|| Borrowed {
+            held: held().saturating_sub(self.capacity) as u64,
+            wanted_by_filters: least.saturating_sub(self.capacity) as u64,
+        })
     }
 
     /// Only one thread may call it. It never waits.

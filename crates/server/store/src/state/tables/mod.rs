@@ -13,7 +13,7 @@ pub(crate) mod usage;
 use super::{caches::Caches, database::Database, file::File, keys::Table};
 use crate::directory::Directory;
 use crate::space::monitor::SpaceMonitor;
-use crate::{Descriptors, DiskSpace, OpenError, Options, files, signal};
+use crate::{Borrowed, Descriptors, DiskSpace, OpenError, Options, files, signal};
 use compaction::{Compaction, filter::Filters};
 use spares::Spares;
 use std::{sync::Arc, thread::JoinHandle};
@@ -94,8 +94,8 @@ impl Tables {
     }
 
     /// The memory that the caches hold beyond their share. `None` if they neither need a loan nor have one.
-    pub fn borrowed_memory(&self) -> Option<u64> {
-        self.caches.borrowed().map(|bytes| bytes as u64)
+    pub fn borrowed_memory(&self) -> Option<Borrowed> {
+        self.caches.borrowed()
     }
 
     /// Lets filters and indexes take so many bytes beyond that share, or makes them give some back.

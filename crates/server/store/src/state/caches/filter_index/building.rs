@@ -70,7 +70,7 @@ impl Caches {
         let runs = tables.get(usize::from(table)).into_iter().flatten();
         let own = runs.filter(|run| levels.contains(&run.level)).map(|run| run.keys).sum();
         let all = probed(&tables).map(|run| run.keys).sum();
-        quillmark_set_strength(strength(own, all, self.share_of_filters()).unwrap_or(0.0));
+        quillmark_set_strength(strength(own, all, self.own_share_of_filters()).unwrap_or(0.0));
     }
 }
 
