@@ -7,6 +7,7 @@
 //! So short a pause leaves flushes and merges running, whose harm passes for the host's own. It
 //! therefore excuses only half of the share. The rest is judged by the p99 from before any group was hot.
 //! If that missed the target but kept the promise, every millisecond may decide it, and nothing is excused.
+//! If it met the target, no p99 that breaks the promise is excused.
 
 use quillmark_model::Moment;
 use std::time::Duration;
@@ -105,9 +106,11 @@ impl Controller {
     pub(super) fn tolerated(&self, target: Duration) -> Duration {
         let is_close = self.unloaded.is_some_and(|(p99, _)| p99 > target && p99 <= target + MARGIN);
         let Some(baseline) = self.baseline.as_ref().filter(|_| !is_close) else { return target };
+        let was_fast = self.unloaded.is_some_and(|(p99, _)| p99 <= target);
+        let most = if was_fast { target + MARGIN } else { Duration::MAX };
         let unloaded = self.unloaded.filter(|_| self.level > EXCUSED_SHARE);
         let baseline = unloaded.map_or(baseline.p99, |(p99, _)| p99.min(baseline.p99));
-        baseline.mul_f64(TOLERATED_OVER_BASELINE).max(target)
+        baseline.mul_f64(TOLERATED_OVER_BASELINE).clamp(target, most)
     }
 
     /// Takes the p99 of the latest quiet requests, which should be under `target`.
@@ -271,10 +274,20 @@ mod tests {
     fn harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast() {
         let mut host = Host::new();
         host.controller.note_unused(Some(Duration::from_millis(4)), TARGET, host.now);
-        let share = host.run(120, |_| 11.0);
-        assert!((0.4..EXCUSED_SHARE).contains(&share), "{share}");
-        host.run(200, |_| 11.0);
-        assert!(host.run(60, |_| 11.0) > 0.8);
+        let share = host.run(120, |_| 8.0);
+        assert!((0.4..EXCUSED_SHARE + STEP_UP).contains(&share), "{share}");
+        host.run(200, |_| 8.0);
+        assert!(host.run(60, |_| 8.0) > 0.8);
+    }
+
+    #[test]
+    fn such_harm_is_not_excused_at_all_if_it_breaks_the_promise() {
+        let mut host = Host::new();
+        host.controller.note_unused(Some(Duration::from_millis(4)), TARGET, host.now);
+        let share = host.run(120, |_| 25.0);
+        assert!(share < 0.25, "{share}");
+        host.run(200, |_| 25.0);
+        assert!(host.run(60, |_| 25.0) > 0.8, "in the end the host is taken to have changed");
     }
 
     #[test]

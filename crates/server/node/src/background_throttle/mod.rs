@@ -12,6 +12,8 @@ mod surge;
 mod tail;
 mod transfers;
 
+pub(crate) use transfers::FIRST_SHARE as FIRST_MOVING_SHARE;
+
 use crate::Node;
 use controller::{Controller, MIN_BACKGROUND_SHARE};
 use quillmark_model::Moment;
@@ -33,6 +35,9 @@ const UNSEEN_WAIT: Duration = Duration::from_millis(1);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(4);
 /// A wave of moves ends, and merges can wait for that. The store overrules this once it is in debt.
 const YIELDING_SHARE: f64 = 0.05;
+/// So many runs of debt halve the share of heavy work, once compaction is behind. Little of it is left
+/// by the time that the node would refuse every write.
+const RUNS_PER_HALVING: f64 = 4.0;
 
 /// Where there is no limit, hot groups get this share before any [`SpareBandwidth`]: about 115,000
 /// postings a second.
@@ -115,7 +120,8 @@ impl BackgroundThrottle {
         if !node.budget.has_hot_work(now) {
             self.controller.note_unused(self.transfers.usual(), target, now);
         }
-        let Shares { hot, moving, copying, merging } = self.shares(node.state.tables().is_behind());
+        let Shares { hot, moving, copying, merging } =
+            self.shares(node.state.tables().runs_behind());
         node.budget.set_hot_share(hot);
         node.budget.set_bulk_rate(node.state.tables().bulk_bytes_per_second());
         node.snapshots.set_shares(moving, copying);
@@ -137,7 +143,7 @@ impl BackgroundThrottle {
         let booked =
             (node.budget.hot_time() - self.hot_time).div_duration_f64(now - self.looked_at);
         let may_have_more = self.controller.share() >= AMPLE_SHARE
-            && !node.state.tables().is_behind()
+            && node.state.tables().runs_behind().is_none()
             && !self.transfers.are_held_back();
         match may_have_more && booked >= SATURATED {
             false => Demand::Met,
@@ -146,12 +152,13 @@ impl BackgroundThrottle {
         }
     }
 
-    fn shares(&self, store_is_behind: bool) -> Shares {
-        let most = if store_is_behind { MIN_BACKGROUND_SHARE } else { f64::INFINITY };
+    fn shares(&self, runs_behind: Option<u32>) -> Shares {
+        let halved = |runs| MIN_BACKGROUND_SHARE * (-f64::from(runs) / RUNS_PER_HALVING).exp2();
+        let most = runs_behind.map_or(f64::INFINITY, halved);
         let hot = (self.controller.share() * self.spare_bandwidth.factor()).min(most);
         let background = self.controller.background_share();
         let copying = background.min(most);
-        let moving = self.transfers.share().min(hot.max(transfers::MIN_SHARE)).min(copying);
+        let moving = self.transfers.share().min(hot.max(FIRST_MOVING_SHARE)).min(copying);
         let merging = if self.transfers.are_held_back() { YIELDING_SHARE } else { background };
         Shares { hot, moving, copying, merging }
     }
@@ -169,15 +176,21 @@ mod tests {
     fn heavy_writes_yield_to_compaction_while_the_store_is_behind() {
         let [hot, moving, copying] = [MIN_BACKGROUND_SHARE; 3];
         assert_eq!(
-            BackgroundThrottle::new(false).shares(true),
+            BackgroundThrottle::new(false).shares(Some(0)),
             Shares { hot, moving, copying, merging: 1.0 }
         );
     }
 
     #[test]
+    fn heavy_work_has_all_but_stopped_before_the_store_refuses_quiet_writes() {
+        let Shares { hot, moving, .. } = BackgroundThrottle::new(false).shares(Some(13));
+        assert!(hot < 0.05 && moving < 0.05, "{hot} {moving}");
+    }
+
+    #[test]
     fn hot_groups_never_get_more_than_a_limit_that_the_operator_has_set() {
         let shares =
-            [true, false].map(|is_limited| BackgroundThrottle::new(is_limited).shares(false));
+            [true, false].map(|is_limited| BackgroundThrottle::new(is_limited).shares(None));
         let others = |hot| Shares { hot, moving: 1.0, copying: 1.0, merging: 1.0 };
         assert_eq!(shares, [1.0, AMPLE_SHARE].map(others));
     }
@@ -187,7 +200,7 @@ mod tests {
         let (mut throttle, p99) = (BackgroundThrottle::new(false), Duration::from_millis(4));
         let mut merging_after = |readings, is_moving| {
             (0..readings).for_each(|_| throttle.transfers.observe(p99, TARGET, is_moving));
-            throttle.shares(false).merging
+            throttle.shares(None).merging
         };
         assert_eq!(merging_after(1, false), 1.0);
         assert_eq!(merging_after(10, true), YIELDING_SHARE);

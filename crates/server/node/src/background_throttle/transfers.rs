@@ -2,13 +2,18 @@
 //!
 //! No client waits for them, so they are held to a stricter rule than hot groups: they may add
 //! hardly anything to the p99 from before they began. A wave of moves can be over before any harm
-//! has been measured, so they start slowly, as TCP does.
+//! has been measured, so they start slowly, as TCP does. While they would break the promise, they all but stop.
 
 use std::{collections::VecDeque, time::Duration};
 
-/// Three nodes that receive at this share still take well over 100 MB/s off a fourth.
-pub(super) const MIN_SHARE: f64 = 0.3;
-/// These settle where one reading in four is slow. From the least share to all takes about 12 s.
+/// They start at this share, and keep it while the promise is safe. Three nodes that receive at it
+/// take well over 100 MB/s off a fourth.
+pub(crate) const FIRST_SHARE: f64 = 0.3;
+/// What they keep in any case. It is 12 MB/s.
+const MIN_SHARE: f64 = 0.075;
+/// A p99 this far above the target is about to break the promise.
+const DANGER: Duration = Duration::from_millis(2);
+/// These settle where one reading in four is slow. From the first share to all takes about 12 s.
 const STEP_UP: f64 = 0.005;
 const STEP_DOWN: f64 = 3.0 * STEP_UP;
 const TOLERATED_OVER_USUAL: f64 = 1.25;
@@ -55,11 +60,15 @@ impl Transfers {
         if self.readings_since_active == READINGS_OF_REST {
             self.resting.truncate(USUAL_READINGS - 1);
             self.resting.push_front(p99);
-            self.share = MIN_SHARE;
+            self.share = FIRST_SHARE;
         } else if is_active {
             let tolerated = self.usual().map_or(target, |it| it.mul_f64(TOLERATED_OVER_USUAL));
             let step = if p99 > tolerated.max(target / 2) { -STEP_DOWN } else { STEP_UP };
-            self.share = (self.share + step).clamp(MIN_SHARE, 1.0);
+            self.share = match p99 > tolerated.max(target + DANGER) {
+                true => (self.share - STEP_DOWN).max(MIN_SHARE),
+                false if self.share < FIRST_SHARE => FIRST_SHARE.min(self.share + STEP_UP),
+                false => (self.share + step).clamp(FIRST_SHARE, 1.0),
+            };
         }
     }
 }
@@ -81,10 +90,10 @@ mod tests {
     fn harmless_transfers_start_slowly_and_get_everything_however_slow_the_host() {
         for usual in [1.0, 4.0, 20.0] {
             let transfers = &mut Transfers::default();
-            assert_eq!(run(transfers, 100, false, |_| usual), MIN_SHARE);
+            assert_eq!(run(transfers, 100, false, |_| usual), FIRST_SHARE);
             assert!(run(transfers, 10, true, |_| usual) < 0.5);
             assert_eq!(run(transfers, 200, true, |_| usual), 1.0);
-            assert_eq!(run(transfers, 100, false, |_| usual), MIN_SHARE);
+            assert_eq!(run(transfers, 100, false, |_| usual), FIRST_SHARE);
         }
     }
 
@@ -103,6 +112,16 @@ mod tests {
         run(transfers, 100, false, |_| 4.0);
         let share = run(transfers, 1_000, true, |share| if share > 0.6 { 6.0 } else { 4.0 });
         assert!((0.55..0.65).contains(&share), "{share}");
-        assert_eq!(run(transfers, 100, true, |_| 50.0), MIN_SHARE);
+        assert_eq!(run(transfers, 100, true, |_| 8.0), FIRST_SHARE);
+    }
+
+    #[test]
+    fn transfers_that_would_break_the_promise_at_their_first_share_go_slower_still() {
+        let transfers = &mut Transfers::default();
+        run(transfers, 100, false, |_| 4.0);
+        let share = run(transfers, 30, true, |share| if share > 0.15 { 12.0 } else { 7.0 });
+        assert!((0.13..0.16).contains(&share), "{share}");
+        assert_eq!(run(transfers, 10, true, |_| 50.0), MIN_SHARE);
+        assert_eq!(run(transfers, 50, true, |_| 7.0), FIRST_SHARE);
     }
 }

@@ -1,7 +1,7 @@
 //! Holds transfers to a bandwidth.
 
 use super::{REPAIRED_BYTES_PER_SECOND, STRIDE_BYTES};
-use crate::Node;
+use crate::{Node, background_throttle::FIRST_MOVING_SHARE};
 use parking_lot::Mutex;
 use quillmark_model::GroupId;
 use std::{mem, time::Duration};
@@ -96,7 +96,13 @@ impl Pacer {
     }
 
     pub(super) async fn begin(&self) {
-        self.spend(self.bytes_per_snapshot).await;
+        self.spend(self.opening_bytes()).await;
+    }
+
+    /// The lowest shares are there to spare the disk, so they do not slow snapshots that have no data.
+    fn opening_bytes(&self) -> usize {
+        let part = (self.pace.lock().share / FIRST_MOVING_SHARE).min(1.0);
+        (self.bytes_per_snapshot as f64 * part) as usize
     }
 
     pub(super) async fn spend(&self, bytes: usize) {
@@ -132,6 +138,19 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lowest_shares_slow_data_and_not_empty_snapshots() {
+        let millis = |share, data_bytes| {
+            let (pacer, now) = (Pacer::new(1e6, 3_000), Instant::now() + Duration::from_secs(1));
+            pacer.set_share(share);
+            let before = pacer.book(0, now);
+            let booked = pacer.book(pacer.opening_bytes() + data_bytes, now) - before;
+            (booked.as_secs_f64() * 1e3).round() as u32
+        };
+        assert_eq!([1.0, 0.3, 0.1].map(|share| millis(share, 0)), [3, 10, 10]);
+        assert_eq!([1.0, 0.3, 0.1].map(|share| millis(share, 30_000)), [33, 110, 310]);
+    }
 
     #[tokio::test]
     async fn a_small_transfer_overtakes_large_ones_and_those_pay_for_it() {

@@ -20,7 +20,7 @@ fn runs_of_unlike_sizes_do_not_leave_a_store_behind_with_nothing_to_merge() {
         node.state.write(1, &applied(2), &changes);
         node.flush();
     }
-    eventually(|| !node.state.tables().is_behind());
+    eventually(|| node.state.tables().runs_behind().is_none());
     eventually(|| node.state.tables().bulk_bytes_per_second() == full_rate);
 }
 

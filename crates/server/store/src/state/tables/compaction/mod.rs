@@ -191,9 +191,9 @@ impl Tables {
         self.compaction.debt() >= OVERRUN_DEBT
     }
 
-    /// Whether compaction has fallen behind. It never waits.
-    pub fn is_behind(&self) -> bool {
-        self.compaction.debt() >= BEHIND_DEBT
+    /// How many more runs have piled up since compaction fell behind, if it has. It never waits.
+    pub fn runs_behind(&self) -> Option<u32> {
+        self.compaction.debt().checked_sub(BEHIND_DEBT)
     }
 
     /// The rate of large writes that this node can take as leader, and compact. It never waits.
