@@ -184,7 +184,8 @@ fn assemble(
     // Its priority is the usual one, since a poll holds replicas' locks for a moment.
     let feed_runtime = start_runtime("feed", threads(2), None)?;
     let feed = Feed::new(feed_runtime, &telemetry);
-    let snapshots = Snapshots::new(bulk_runtime.clone());
+    let snapshots =
+        Snapshots::new(bulk_runtime.clone(), store.state().engine().max_readers_ahead());
     let expected_groups = settings.replicas() as usize;
     let is_inherited = store.state().legacy().is_inherited();
     let inherited = groups.iter().filter(|_| is_inherited);

@@ -8,6 +8,7 @@ mod frame;
 mod outbox;
 mod pacer;
 mod partials;
+mod readers;
 mod receive;
 mod replacement;
 mod resumption;
@@ -59,6 +60,7 @@ pub(crate) struct Snapshots {
     replacing_bytes: AtomicU64,
     shortage: shortage::Shortage,
     measuring: drop_for_space::Measuring,
+    readers: readers::Readers,
     sending: Pacers,
     receiving: Pacers,
     catching_up: CatchUpPacer,
@@ -67,7 +69,8 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(crate) fn new(runtime: Handle) -> Snapshots {
+    /// The store lets so many `readers` hold a whole group in memory.
+    pub(crate) fn new(runtime: Handle, readers: usize) -> Snapshots {
         Snapshots {
             runtime,
             outboxes: Mutex::default(),
@@ -78,6 +81,7 @@ impl Snapshots {
             replacing_bytes: AtomicU64::default(),
             shortage: <_>::default(),
             measuring: <_>::default(),
+            readers: readers::Readers::new(readers),
             sending: Pacers::new(SENT_BYTES_PER_SECOND),
             receiving: Pacers::new(RECEIVED_BYTES_PER_SECOND),
             catching_up: CatchUpPacer::new(CAUGHT_UP_BYTES_PER_SECOND),

@@ -79,6 +79,9 @@ struct Pace {
 impl Pacer {
     /// The timer is coarse, so a little unused time can be made up for.
     const SLACK: Duration = Duration::from_millis(4);
+    /// The lowest shares hold only while a chunk waits less than this. With many streams at
+    /// once, each would go so slowly that its sender timed out.
+    const MAX_SLOW_BACKLOG: Duration = Duration::from_millis(500);
 
     pub(super) fn new(bytes_per_second: f64, bytes_per_snapshot: usize) -> Pacer {
         let pace =
@@ -129,7 +132,9 @@ impl Pacer {
     fn book(&self, bytes: usize, now: Instant) -> Instant {
         let mut pace = self.pace.lock();
         pace.was_used = true;
-        let length = Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * pace.share));
+        let is_crowded = pace.booked_until > now + Self::MAX_SLOW_BACKLOG;
+        let share = if is_crowded { pace.share.max(FIRST_MOVING_SHARE) } else { pace.share };
+        let length = Duration::from_secs_f64(bytes as f64 / (pace.bytes_per_second * share));
         pace.booked_until = pace.booked_until.max(now - Self::SLACK) + length;
         pace.booked_until
     }
@@ -150,6 +155,14 @@ mod tests {
         };
         assert_eq!([1.0, 0.3, 0.1].map(|share| millis(share, 0)), [3, 10, 10]);
         assert_eq!([1.0, 0.3, 0.1].map(|share| millis(share, 30_000)), [33, 110, 310]);
+    }
+
+    #[test]
+    fn many_streams_at_the_lowest_share_do_not_each_wait_for_seconds() {
+        let (pacer, now) = (Pacer::new(160e6, 0), Instant::now());
+        pacer.set_share(0.075);
+        let last = (0..180).map(|_| pacer.book(256 << 10, now)).last().unwrap();
+        assert!(last - now < Duration::from_millis(1_500));
     }
 
     #[tokio::test]

@@ -26,7 +26,12 @@ use std::{
     thread,
     time::Duration,
 };
-use tokio::{runtime::Handle, sync::mpsc, task::block_in_place, time::Instant};
+use tokio::{
+    runtime::Handle,
+    sync::{SemaphorePermit, mpsc},
+    task::block_in_place,
+    time::Instant,
+};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// What the store reads at once.
@@ -37,8 +42,10 @@ const WANTED_POLL: Duration = Duration::from_millis(50);
 /// have used up their share of memory is kept only for as long as it takes to dial again.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(15);
 
-struct Sending {
+struct Sending<'a> {
     reader: SnapshotReader,
+    /// Held while it has read ahead, and for one stride at most.
+    permit: Option<SemaphorePermit<'a>>,
     is_resumable: bool,
     /// Whether this attempt has sent more than a stride.
     has_advanced: bool,
@@ -55,6 +62,8 @@ pub(super) async fn send_snapshot(
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
+    let must_wait = order.is_move && !order.is_urgent && !is_resumable;
+    let permit = if must_wait { node.snapshots.readers.wait().await } else { None };
     let reader = match interrupted {
         Some(interrupted) => interrupted.reader,
         // An adoption can take as long as the transfer.
@@ -63,7 +72,8 @@ pub(super) async fn send_snapshot(
             reason = until_unwanted(node, group, order) => return Err(io::Error::other(reason)),
         },
     };
-    let mut sending = Sending { reader, is_resumable, has_advanced: false };
+    let permit = permit.filter(|_| reader.has_read_ahead());
+    let mut sending = Sending { reader, permit, is_resumable, has_advanced: false };
     let mut sent = sending.run(node, group, order, channel).await;
     // At once, or the room that has been made would go to entries which the snapshot replaces.
     if sent.as_ref().is_ok_and(|answer| *answer == frame::AGAIN) {
@@ -115,7 +125,7 @@ fn unreadable(node: &Node, group: GroupId, applied: &Applied, error: io::Error) 
     error
 }
 
-impl Sending {
+impl Sending<'_> {
     async fn run(
         &mut self,
         node: &Node,
@@ -140,7 +150,7 @@ impl Sending {
         } else {
             stream.feed(opening).await?;
         }
-        let Sending { reader, is_resumable, has_advanced } = self;
+        let Sending { reader, permit, is_resumable, has_advanced } = self;
         let mut read = || {
             let chunk = blocking_if(!reader.is_chunk_at_hand(), || reader.next_chunk(CHUNK_BYTES));
             chunk.map_err(|error| unreadable(node, group, applied, io::Error::other(error)))
@@ -155,6 +165,7 @@ impl Sending {
             stream.feed(chunk).await?;
             note_progress();
         }
+        *permit = None;
         if sent > STRIDE_BYTES {
             (*is_resumable, *has_advanced) = (true, true);
             let (sender, mut chunks) = mpsc::channel::<io::Result<Bytes>>(CHUNKS_AHEAD);

@@ -96,6 +96,24 @@ fn a_move_reads_and_stores_hardly_more_than_its_group() {
 }
 
 #[test]
+fn a_reader_that_has_handed_on_its_copy_lets_another_read_ahead() {
+    let directory = tempdir().unwrap();
+    let node = open(&directory);
+    let value = Bytes::from(vec![7; 1_000]);
+    let changes = (0..1_000_u32).map(|key| (format!("{key:04}").into_bytes(), Some(value.clone())));
+    node.state.write(1, &applied(2), &Vec::from_iter(changes));
+    let begin = |_| {
+        let mut reader = node.state.snapshot(1).unwrap();
+        reader.read_ahead(256 << 10).unwrap();
+        reader
+    };
+    let mut readers = Vec::from_iter((0..node.state.engine().max_readers_ahead()).map(begin));
+    assert!(readers.iter().all(SnapshotReader::has_read_ahead) && !begin(0).has_read_ahead());
+    while readers[0].next_chunk(256 << 10).unwrap().is_some() {}
+    assert!(begin(0).has_read_ahead());
+}
+
+#[test]
 fn a_snapshot_passes_only_once_over_what_was_flushed_after_it_began() {
     let directory = tempdir().unwrap();
     let node = open(&directory);

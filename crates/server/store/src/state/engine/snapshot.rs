@@ -109,7 +109,21 @@ impl SnapshotReader {
     /// The next piece, or `None` after the last. It passes `max_bytes` only if one value does.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, Unreadable> {
         self.read_ahead(max_bytes)?;
-        Ok(self.chunks.pop_front())
+        let chunk = self.chunks.pop_front();
+        self.release_if_drained();
+        Ok(chunk)
+    }
+
+    /// Whether it counts among the [few that may](Engine::max_readers_ahead) hold more than a chunk.
+    pub fn has_read_ahead(&self) -> bool {
+        self.permit.get().is_some()
+    }
+
+    fn release_if_drained(&mut self) {
+        let has_no_windows = self.windows.get_mut().iter().all(|it| it.memory_bytes() == 0);
+        if self.next.is_none() && self.chunks.len() <= 1 && has_no_windows {
+            self.permit.take();
+        }
     }
 
     /// Unless the next piece is at hand, reads as many as it may at once. That is usually a whole group.
@@ -127,6 +141,7 @@ impl SnapshotReader {
         })?;
         chunks.extend(chunk.finish());
         self.chunks = chunks;
+        self.release_if_drained();
         Ok(())
     }
 
@@ -263,14 +278,20 @@ impl SnapshotReader {
             })
     }
 
-    /// Together, those that do may hold a third as much as a flush.
     fn may_read_ahead(&self) -> bool {
         let engine = self.frozen.borrow_owner();
         let others = Arc::strong_count(&engine.readers_ahead) - 1;
-        if others * AHEAD_BYTES <= engine.buffer.flush_bytes() / 3 {
+        if others < engine.max_readers_ahead() {
             self.permit.get_or_init(|| Arc::clone(&engine.readers_ahead));
         }
         self.permit.get().is_some()
+    }
+}
+
+impl Engine {
+    /// How many readers may hold a whole group in memory. Together they hold a third as much as a flush.
+    pub fn max_readers_ahead(&self) -> usize {
+        self.buffer.flush_bytes() / 3 / AHEAD_BYTES + 1
     }
 }
 
