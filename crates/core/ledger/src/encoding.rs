@@ -106,9 +106,53 @@ impl Writer for Vec<u8> {
     }
 
     fn value(&mut self, value: &impl serde::Serialize) {
-        *self =
-            postcard::to_extend(value, std::mem::take(self)).expect("plain data always encodes");
+        postcard::serialize_with_flavor(value, Appending(self)).expect("plain data always encodes");
     }
+}
+
+/// Where postcard writes to. Its own ways either need a new vector, or add each byte through an iterator.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most are varints of one byte, which are not worth a call.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [] => {}
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// Has serde write a slice at once, and not byte by byte. Postcard's encoding is the same.
+#[inline]
+pub(crate) fn whole<S: serde::Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
+}
+
+/// The same for a slice that may be missing.
+#[inline]
+pub(crate) fn whole_if_any<S: serde::Serializer>(
+    bytes: &Option<&[u8]>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    #[derive(serde::Serialize)]
+    struct Whole<'a>(#[serde(serialize_with = "whole")] &'a [u8]);
+    serde::Serialize::serialize(&bytes.map(Whole), to)
 }
 
 fn push_long_varint(out: &mut Vec<u8>, value: u64) {

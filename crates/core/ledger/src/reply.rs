@@ -32,6 +32,11 @@ impl EncodedReply<'_> {
         self.0.first() == Some(&REFUSAL)
     }
 
+    /// Whether its operations have run.
+    pub(crate) fn is_done(self) -> bool {
+        self.0.first() == Some(&string_key(DONE))
+    }
+
     /// Decodes one that is done, and whose results are only values, at a third of prost's cost.
     fn decode_values(self) -> Option<Reply> {
         let mut reply = Reader(self.0);

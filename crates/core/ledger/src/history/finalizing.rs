@@ -14,7 +14,7 @@ pub(super) mod lookup;
 
 use super::{Added, Group, KeyChange, Label, Parties, RECORD, Recorder};
 use crate::{
-    encoding::Writer,
+    encoding::{Writer, whole, whole_if_any},
     keys::Account,
     numbers,
     overlay::{Overlay, Slot},
@@ -42,14 +42,20 @@ pub(super) struct Unfinalized {
 /// It begins with the id, which orders changes of equal time.
 #[derive(Serialize, Deserialize)]
 struct Details<'a> {
+    #[serde(serialize_with = "whole")]
     id: &'a [u8],
+    #[serde(serialize_with = "whole")]
     account: &'a [u8],
     accounts: u32,
+    #[serde(serialize_with = "whole")]
     memo: &'a [u8],
     #[serde(borrow)]
     origin: Origin<'a>,
-    keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
+    keys: SmallVec<[KeyEffect<'a>; 2]>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct KeyEffect<'a>(#[serde(serialize_with = "whole")] &'a [u8], #[serde(borrow)] Effect<'a>);
 
 /// What kind of write has made a change.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +65,7 @@ enum Origin<'a> {
     /// Either, if it has an outbox or parties.
     Detailed {
         is_transaction: bool,
+        #[serde(serialize_with = "whole")]
         outbox: &'a [u8],
         parties: Parties<'a>,
     },
@@ -68,7 +75,7 @@ impl<'a> Details<'a> {
     fn new(
         account: Account<'a>,
         Label { id, accounts, memo, is_transaction, outbox, parties, .. }: Label<'a>,
-        keys: SmallVec<[(&'a [u8], Effect<'a>); 2]>,
+        keys: SmallVec<[KeyEffect<'a>; 2]>,
     ) -> Details<'a> {
         let origin = match outbox.is_empty() && parties.is_empty() {
             false => Origin::Detailed { is_transaction, outbox, parties },
@@ -93,7 +100,7 @@ impl<'a> Details<'a> {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Effect<'a> {
     Add(i64),
-    Set(Option<&'a [u8]>),
+    Set(#[serde(serialize_with = "whole_if_any")] Option<&'a [u8]>),
     /// The sum of several.
     Adds(i64),
 }
@@ -101,6 +108,7 @@ enum Effect<'a> {
 #[derive(Serialize, Deserialize)]
 pub(super) struct FinalizedValue<'a> {
     waiting: u64,
+    #[serde(serialize_with = "whole_if_any")]
     pub(super) value: Option<&'a [u8]>,
 }
 
@@ -133,7 +141,7 @@ impl Recorder {
                 Added::One(delta) => Effect::Add(delta),
                 Added::Several(sum) => Effect::Adds(sum),
             };
-            (key, effect)
+            KeyEffect(key, effect)
         });
         let mut details = encode(&Details::new(account, label, keys.collect()));
         let bytes = if is_second { details.len() + self.changed_keys.replaced_bytes() } else { 0 };
@@ -162,7 +170,11 @@ impl Recorder {
         overlay.edits.set(slot, Some(&new));
         let mut all = Vec::with_capacity(128 * credits.len());
         let ends = Vec::from_iter(credits.map(|(label, amount)| {
-            all.value(&Details::new(account, label, smallvec![(key, Effect::Add(amount))]));
+            all.value(&Details::new(
+                account,
+                label,
+                smallvec![KeyEffect(key, Effect::Add(amount))],
+            ));
             (label.time, all.len())
         }));
         let (all, mut start) = (Bytes::from(all), 0);
@@ -198,7 +210,7 @@ impl Recorder {
         let (label, Details { account, keys, .. }) = (details.label(time), details);
         let (account, mut digits) = (Account::new(account), itoa::Buffer::new());
         self.changed_keys.begin(usize::MAX);
-        for (key, effect) in keys {
+        for KeyEffect(key, effect) in keys {
             let slot = finalized_value_of(account, key, true, group.overlay);
             let FinalizedValue { waiting, value: before } =
                 finalized_value_in(slot, group.overlay)?;

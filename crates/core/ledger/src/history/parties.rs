@@ -6,7 +6,7 @@
 //! A leg is a byte of flags, and then those of its account, its currency and its delta that they call for.
 
 use super::{BALANCE, Label, OutboxLeg};
-use crate::encoding::{Reader, Writer, unzigzag, zigzag};
+use crate::encoding::{Reader, Writer, unzigzag, whole, zigzag};
 use quillmark_proto::{Leg, op::Kind};
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +21,12 @@ const HAS_DELTA: u8 = 8;
 /// All are empty in a change that was made before release 0.4.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Parties<'a> {
+    #[serde(serialize_with = "whole")]
     pub(crate) caller: &'a [u8],
     /// It is left empty in that account's own change, which has the legs instead.
+    #[serde(serialize_with = "whole")]
     pub(crate) first_account: &'a [u8],
+    #[serde(serialize_with = "whole")]
     pub(crate) legs: &'a [u8],
 }
 

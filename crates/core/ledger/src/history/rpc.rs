@@ -1,10 +1,14 @@
 //! What nodes ask of a group's history.
 
 use super::{Expiry, TimeRange};
+use crate::encoding::Writer;
 use crate::{Promotion, Step};
 use bytes::Bytes;
 use quillmark_proto::{OpResult, Reply, Request, reply::Outcome};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Enough for a vote, or for the terms of a standing prepare.
+const USUAL_RESULT_BYTES: usize = 64;
 
 /// It travels as a [`Step`], but needs no transaction coordinator, since no intent holds it up.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +37,8 @@ impl HistoryRpc {
 
     /// The reverse.
     pub(crate) fn reply(result: &impl Serialize, time: u64) -> Reply {
-        let value = postcard::to_stdvec(result).expect("plain data always encodes");
+        let mut value = Vec::with_capacity(USUAL_RESULT_BYTES);
+        value.value(result);
         Reply::done(OpResult { value: Some(value.into()), ..OpResult::default() }, time)
     }
 }

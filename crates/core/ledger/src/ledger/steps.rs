@@ -17,7 +17,9 @@ use crate::{
 };
 use prost::Message;
 use quillmark_model::METADATA_GROUP;
-use quillmark_proto::{Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome};
+use quillmark_proto::{
+    Aborted, Leg, Refusal, Reply, Request, limits::RESTORE_ACCOUNT, reply::Outcome,
+};
 use std::collections::BTreeSet;
 
 /// For so long after its recovery coordinator has run a request, a deposed leader may still have
@@ -68,6 +70,17 @@ impl Ledger<'_> {
         }
     }
 
+    /// Works out a leg's outcome, and changes nothing.
+    fn rehearse(&mut self, leg: &Leg) {
+        if self.overlay.stays_in_memory() {
+            self.measure_leg(leg);
+        } else {
+            // It may replace much, which is measured only once every leg has passed.
+            _ = self.dry_run(self.at_vote(leg), leg.ops.iter().map(OpRef::from));
+        }
+        self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
+    }
+
     /// Runs a leg, counts what it would move to history, and undoes it.
     fn measure_leg(&mut self, leg: &Leg) {
         let (start, replaces) = (self.savepoint(), replaces(leg));
@@ -108,14 +121,16 @@ impl Records for Ledger<'_> {
     }
 
     fn try_leg(&mut self, leg: &Leg) -> Outcome {
-        if self.overlay.stays_in_memory() {
-            self.measure_leg(leg);
-        } else {
-            // It may replace much, which is measured only once every leg has passed.
-            _ = self.dry_run(self.at_vote(leg), leg.ops.iter().map(OpRef::from));
-        }
-        self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
+        self.rehearse(leg);
         self.outcome()
+    }
+
+    fn failure_of(&mut self, leg: &Leg) -> Option<Aborted> {
+        self.rehearse(leg);
+        match (!EncodedReply(&self.encoded).is_done()).then(|| self.outcome())? {
+            Outcome::Aborted(aborted) => Some(aborted),
+            _ => None,
+        }
     }
 
     fn read_without<'a>(
@@ -198,7 +213,7 @@ impl TransactionStore for Ledger<'_> {
         let is_deferred = outbox.is_empty() || self.must_defer();
         self.summary.time = self.summary.time.max(label.time);
         self.summary.version += u64::from(!commit.legs.is_empty());
-        for leg in commit.legs {
+        for leg in &commit.legs {
             let ops = leg.ops.iter().filter(|op| op.writes()).map(|op| match op.into() {
                 OpRef::Add { key, delta, .. } => OpRef::Add { key, delta, floor: None },
                 other => other,

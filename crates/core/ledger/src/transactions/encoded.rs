@@ -1,7 +1,9 @@
 //! Messages of the API, as fields that serde handles.
 
+use super::usual_legs;
 use bytes::Bytes;
 use prost::Message;
+use quillmark_proto::{Leg, Reply, Request, Transact, shared_copy};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{
     fmt,
@@ -14,6 +16,24 @@ use std::{
 pub struct Encoded<M> {
     message: M,
     bytes: OnceLock<Bytes>,
+}
+
+/// A message that a step may hold.
+pub trait Field: Message + Default {
+    /// Decodes it more cheaply than prost does, if it is of a usual kind.
+    fn decode_usual(_encoded: &Bytes) -> Option<Self> {
+        None
+    }
+}
+
+impl Field for Leg {}
+impl Field for Reply {}
+impl Field for Request {}
+
+impl Field for Transact {
+    fn decode_usual(encoded: &Bytes) -> Option<Transact> {
+        usual_legs::decode(encoded)
+    }
 }
 
 impl<M: Message> Encoded<M> {
@@ -67,10 +87,13 @@ impl<M: Message> Serialize for Encoded<M> {
 }
 
 /// Only nodes encode these, so the bytes are those that encoding the message again would give.
-impl<'de, M: Message + Default> Deserialize<'de> for Encoded<M> {
+impl<'de, M: Field> Deserialize<'de> for Encoded<M> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Encoded<M>, D::Error> {
-        let bytes = Bytes::deserialize(from)?;
-        let message = M::decode(bytes.clone()).map_err(D::Error::custom)?;
+        let bytes = shared_copy(<&[u8]>::deserialize(from)?);
+        let message = match M::decode_usual(&bytes) {
+            Some(message) => message,
+            None => M::decode(bytes.clone()).map_err(D::Error::custom)?,
+        };
         Ok(Encoded { message, bytes: bytes.into() })
     }
 }
@@ -81,16 +104,13 @@ pub(super) fn serialize<S: Serializer>(it: &impl Message, to: S) -> Result<S::Ok
 }
 
 /// The reverse.
-pub(super) fn deserialize<'de, M: Message + Default, D: Deserializer<'de>>(
-    from: D,
-) -> Result<M, D::Error> {
+pub(super) fn deserialize<'de, M: Field, D: Deserializer<'de>>(from: D) -> Result<M, D::Error> {
     Encoded::deserialize(from).map(Encoded::into_inner)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use quillmark_proto::Transact;
 
     #[test]
     fn a_message_that_is_changed_after_decoding_is_encoded_anew() {

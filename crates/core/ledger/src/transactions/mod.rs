@@ -16,6 +16,7 @@ mod records;
 mod standing;
 mod step;
 mod store;
+mod usual_legs;
 mod vote_summary;
 
 pub(crate) use conflicts::is_held;

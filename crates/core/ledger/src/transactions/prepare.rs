@@ -98,10 +98,7 @@ pub(super) fn objection(
         return held(is_outranked);
     }
     for (place, leg) in work.legs() {
-        let failure = match store.try_leg(leg) {
-            Outcome::Aborted(aborted) => Some(aborted),
-            _ => None,
-        };
+        let failure = store.failure_of(leg);
         for claim in claims.iter().filter(|claim| claim.leg == place) {
             let Some((add, lock)) = claim.escrow_add.zip(claim.lock.as_ref()) else { continue };
             let is_sure = match &failure {

@@ -4,7 +4,8 @@ use crate::{
     Answer, Collection, Credit, Expiry, LookupResult, OutcomeLookup, Oversized, Payee, Promotion,
     TimeRange, Work,
 };
-use quillmark_proto::{Leg, Reply, Request, Transact, limits::ID_BYTES, reply::Outcome};
+use quillmark_proto::{Aborted, Leg, Reply, Request, Transact, limits::ID_BYTES, reply::Outcome};
+use smallvec::SmallVec;
 
 /// A copy, to be read.
 pub(crate) trait Records {
@@ -15,6 +16,9 @@ pub(crate) trait Records {
 
     /// What would come of a leg, whatever locks there are. It changes nothing.
     fn try_leg(&mut self, leg: &Leg) -> Outcome;
+
+    /// The same, for a caller that needs no results.
+    fn failure_of(&mut self, leg: &Leg) -> Option<Aborted>;
 
     /// Answers a plain read as of `time`, whatever locks there are, as if some keys had not had these `later` credits.
     fn read_without<'a>(
@@ -84,7 +88,7 @@ pub(crate) trait TransactionStore: Records {
 /// One group's share of a write.
 pub(crate) struct Commit<'a> {
     /// Those that change their accounts.
-    pub(crate) legs: Vec<&'a Leg>,
+    pub(crate) legs: SmallVec<[&'a Leg; 2]>,
     pub(crate) time: u64,
     pub(crate) id: [u8; ID_BYTES],
     /// For its memo and its caller. In the first account's group it has all the legs.
