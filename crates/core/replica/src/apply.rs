@@ -121,10 +121,8 @@ impl Applier {
     fn run(&mut self, context: Context<'_>, task: &Task, emit: &mut dyn FnMut(Outcome)) {
         let Context { group, data, budget, unix_micros } = context;
         match task {
-            &Task::Load { ref applied, last_logged } => {
-                self.stored = Some(Applied::clone(applied));
-                self.downtime = Downtime::Open { last_logged };
-            }
+            &Task::ExpectReplay(last_logged) => self.downtime = Downtime::Open { last_logged },
+            Task::Load(applied) => self.stored = Some(Applied::clone(applied)),
             Task::Install(applied) => {
                 data.install(group, applied);
                 *self = Applier { stored: Some(Applied::clone(applied)), ..Applier::default() };

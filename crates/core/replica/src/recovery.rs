@@ -35,12 +35,9 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
     let bootstrap = turn.world.bootstrap(turn.group);
     let restore = tail.as_mut().and_then(|tail| tail.restore.take()).map(|restore| *restore);
     let mut is_quarantined = stored.is_quarantined;
-    let end = tail.as_ref().map_or(0, |it| it.first_index + it.entries.len() as u64);
-    let last_logged = end.saturating_sub(1);
-    let load = |it: &Applied| Task::Load { applied: Box::new(it.clone()), last_logged };
     let applied = match (stored.applied, restore) {
         (Some(applied), restore) if restore.as_ref().is_none_or(|it| supersedes(&applied, it)) => {
-            turn.hand_to_applier(load(&applied));
+            turn.hand_to_applier(Task::Load(Box::new(applied.clone())));
             applied
         }
         (_, restore) => {
@@ -50,9 +47,6 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
                 return Recovered::Nothing;
             };
             turn.hand_to_applier(Task::Install(Box::new(applied.clone())));
-            if last_logged > applied.position.index {
-                turn.hand_to_applier(load(&applied));
-            }
             is_quarantined = false;
             applied
         }
@@ -91,6 +85,9 @@ pub(crate) fn recover<T>(stored: Stored, turn: &mut Turn<'_, T>) -> Recovered<T>
             (tail.hard_state, tail.entries)
         }
     };
+    if !entries.is_empty() {
+        turn.hand_to_applier(Task::ExpectReplay(applied.position.index + entries.len() as u64));
+    }
     let salvaged = quillmark_ledger::salvage_state_hash(&applied);
     let mut consensus = Consensus::new(applied, hard_state, entries);
 

@@ -10,12 +10,9 @@ use std::thread::LocalKey;
 /// Work for an [`Applier`](super::Applier). A group's tasks must run in order.
 pub enum Task {
     /// Keep the stored head at hand, so that the first draft need not read it.
-    Load {
-        /// That head.
-        applied: Box<Applied>,
-        /// The index of the last entry that the log holds.
-        last_logged: u64,
-    },
+    Load(Box<Applied>),
+    /// The entries up to this index were logged before the node started.
+    ExpectReplay(u64),
     /// Switch to this copy.
     Install(Box<Applied>),
     /// Work out the entry after the last draft, and store nothing.
