@@ -16,8 +16,8 @@ const CEILINGS: [(&str, [f64; 3]); 11] = [
     ("store reads", [6.0, 47.5, 8.0]),
     ("turns of managers", [0.0, 18.5, 0.48]),
     ("calls", [0.0, 4.0, 0.18]),
-    ("allocations", [10.5, 500.0, 80.0]),
-    ("bytes allocated", [3_000.0, 101_000.0, 18_000.0]),
+    ("allocations", [10.5, 480.0, 62.0]),
+    ("bytes allocated", [3_000.0, 101_000.0, 15_000.0]),
 ];
 /// A count that falls below this part of its ceiling needs a lower one.
 const LEAST_SHARE: f64 = 0.8;
