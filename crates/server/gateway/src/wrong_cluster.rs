@@ -1,6 +1,6 @@
 //! Turns away calls that name another cluster or node, or come from a retired node, before they are read.
 
-use crate::{Backend, connection::caller::Caller, peers::FORWARDED_HEADER};
+use crate::{Backend, calls::header, connection::caller::Caller, peers::FORWARDED_HEADER};
 use axum::{extract::Request, response::Response};
 use quillmark_proto::{
     CLUSTER_HEADER, ClusterName, NODE_HEADER, RELAY_HEADER, Refusal, refusal::Reason,
@@ -27,14 +27,15 @@ const SELF_CALLS: [&str; 4] = [
 
 /// The answer to such a call.
 pub(crate) fn turn_away(backend: &impl Backend, call: &Request) -> Option<Response> {
-    if let Some(meant) = call.headers().get(CLUSTER_HEADER).filter(|name| !name.is_empty()) {
+    let cluster = header(call.headers(), CLUSTER_HEADER);
+    if let Some(meant) = cluster.filter(|name| !name.is_empty()) {
         let own = backend.cluster();
         let only_describes = own.is_empty() && DESCRIPTIONS.contains(&call.uri().path());
         if *meant != own && !only_describes {
             return Some(ClusterName::new(&own).refusal().into_http());
         }
     }
-    if let Some((meant, own)) = call.headers().get(NODE_HEADER).zip(backend.id())
+    if let Some((meant, own)) = header(call.headers(), NODE_HEADER).zip(backend.id())
         && meant.to_str().ok().and_then(|it| it.parse().ok()) != Some(own)
     {
         let why = format!("its address now belongs to node {own}");
@@ -54,7 +55,7 @@ pub(crate) fn turn_away(backend: &impl Backend, call: &Request) -> Option<Respon
         return Some(Status::from(Refusal::new(reason, why)).into_http());
     }
     // A supervisor's health check names no cluster, and may come from this side of a firewall.
-    if call.headers().contains_key(CLUSTER_HEADER) && !SELF_CALLS.contains(&call.uri().path()) {
+    if cluster.is_some() && !SELF_CALLS.contains(&call.uri().path()) {
         backend.note_call();
     }
     None

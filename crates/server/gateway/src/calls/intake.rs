@@ -3,6 +3,7 @@
 use crate::{
     access::Access,
     calls::{
+        header,
         messages::{Messages, UNCOMPRESSED, prefix},
         turn_down,
     },
@@ -61,7 +62,7 @@ pub(super) async fn check<F: Future<Output = Response>>(
     let caller: &Caller = head.extensions.get().expect("the listener names the caller");
     let claim: &Arc<ReservedPart> = head.extensions.get().expect("every call is counted");
     let path = head.uri.path();
-    if head.headers.get("grpc-encoding").is_some_and(|it| it != "identity") {
+    if header(&head.headers, "grpc-encoding").is_some_and(|it| it != "identity") {
         let mut status = shared.refuse(invalid(UNCOMPRESSED));
         status
             .metadata_mut()

@@ -6,8 +6,8 @@
 use crate::connection::cancellation_check::CancellationCheck;
 use axum::{
     body::{Body, BodyDataStream},
-    http::{HeaderMap, header::CONTENT_TYPE},
-    response::{IntoResponse, Response},
+    http::{HeaderMap, HeaderValue, header::CONTENT_TYPE},
+    response::Response,
 };
 use bytes::{Buf, BufMut, Bytes};
 use futures::{Stream, StreamExt, stream};
@@ -15,7 +15,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use prost::Message;
 use std::{future::poll_fn, task::Poll};
-use tonic::Status;
+use tonic::{Code, Status};
 
 pub(crate) const PREFIX_BYTES: usize = 5;
 pub(crate) const UNCOMPRESSED: &str = "messages must not be compressed";
@@ -119,7 +119,9 @@ pub(crate) fn respond(
             },
         )
     });
-    ([(CONTENT_TYPE, "application/grpc")], Body::new(StreamBody::new(frames))).into_response()
+    let mut response = Response::new(Body::new(StreamBody::new(frames)));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
 }
 
 /// The reply to a call that has only one.
@@ -133,6 +135,10 @@ pub(crate) fn respond_once(message: impl Message) -> Response {
 
 fn trailers(status: Status) -> Result<Frame<Bytes>, Status> {
     let mut trailers = HeaderMap::new();
-    status.add_header(&mut trailers)?;
+    if status.code() == Code::Ok {
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+    } else {
+        status.add_header(&mut trailers)?;
+    }
     Ok(Frame::trailers(trailers))
 }

@@ -18,6 +18,7 @@ use axum::{
     Router,
     body::Body,
     extract::{Request, State},
+    http::{HeaderMap, HeaderValue},
     middleware::Next,
     response::Response,
 };
@@ -34,6 +35,12 @@ const LINGER_BYTES: usize = 4 << 10;
 
 /// Answers the requests of a port.
 pub(crate) type Service = Arc<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync>;
+
+/// The first header of this `name`, which must be in lower case. A call has so few that a scan is quicker than a lookup,
+/// which would parse and hash the name.
+pub(crate) fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a HeaderValue> {
+    headers.keys().find(|it| it.as_str() == name).and_then(|it| headers.get(it))
+}
 
 /// The answer that `routes` give.
 pub(crate) fn route(routes: &Router, request: Request) -> BoxFuture<'static, Response> {

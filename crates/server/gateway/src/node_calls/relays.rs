@@ -1,6 +1,7 @@
 //! The route of a call that cannot be wrapped in `Admin.Relay`, as a header.
 
 use super::search::MAX_RELAYS;
+use crate::calls::header;
 use tonic::metadata::MetadataMap;
 
 const HEADER: &str = "quillmark-relays";
@@ -17,7 +18,7 @@ impl Relays {
 
     /// `None` if the caller has chosen no route.
     pub(crate) fn read(metadata: &MetadataMap) -> Result<Option<Relays>, &'static str> {
-        let Some(header) = metadata.get(HEADER) else { return Ok(None) };
+        let Some(header) = header(metadata.as_ref(), HEADER) else { return Ok(None) };
         let parse = |text: &str| text.split_terminator(',').map(|it| it.parse().ok()).collect();
         let nodes: Option<Vec<u32>> = header.to_str().ok().and_then(parse);
         let nodes = nodes.filter(|it| it.len() < MAX_RELAYS);

@@ -1,6 +1,7 @@
 //! The deadline of a request that names none.
 
 use crate::{
+    calls::header,
     connection::caller::Caller,
     peers::{DEADLINE_HEADER, TIME_LEFT_HEADER},
 };
@@ -23,7 +24,7 @@ impl CallDeadline {
     }
 
     fn new(metadata: &MetadataMap, arrived: u64) -> CallDeadline {
-        let header = |name| metadata.get(name)?.to_str().ok();
+        let header = |name| header(metadata.as_ref(), name)?.to_str().ok();
         let number = |name| header(name)?.parse::<u64>().ok();
         let latest = number(TIME_LEFT_HEADER).map_or(u64::MAX, |left| arrived.saturating_add(left));
         let absolute = number(DEADLINE_HEADER).map(|deadline| deadline.min(latest));

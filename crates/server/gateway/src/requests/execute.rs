@@ -2,6 +2,7 @@
 
 use crate::{
     Backend,
+    calls::header,
     connection::{backlog::Waited, caller::Caller},
     node_calls::Relays,
     peers::{FORWARDED_HEADER, Onward},
@@ -47,8 +48,8 @@ pub(crate) async fn run<B: Backend>(
 ) -> Result<Reply, Status> {
     let claim: &Arc<ReservedPart> = call.extensions().get().expect("every call is counted");
     let caller = Caller::of(&call);
-    let forwarded = call.metadata().contains_key(FORWARDED_HEADER);
-    let is_relay = call.metadata().contains_key(RELAY_HEADER);
+    let forwarded = header(call.metadata().as_ref(), FORWARDED_HEADER).is_some();
+    let is_relay = header(call.metadata().as_ref(), RELAY_HEADER).is_some();
     let relays = Relays::read(call.metadata()).map_err(|why| ledger.shared.refuse(invalid(why)))?;
     let further = is_relay.then(|| relays.unwrap_or_default());
     let deadline = CallDeadline::of(&call);
@@ -110,27 +111,40 @@ struct Call<'a, B> {
 impl<B: Backend> Call<'_, B> {
     /// If this node is a relay, `further` has those that come after it.
     async fn find_leader(&self, further: Option<Relays>) -> Reply {
-        let (charge, placed) = (self.outline.weight().charge, || (self.group(), self.holders()));
-        let Some(place) = self.ledger.forwarding_queue.enter(self.caller.owner(), charge, placed)
-        else {
-            // Calls stuck on other groups must not keep this one from a leader that is right here.
-            return cut_short(self.try_here().await);
-        };
-        if let Some(further) = further {
-            return self.relay(further).await;
-        }
-        match place.search {
-            Search::UntilDeadline => self.persist(RedirectPolicy::new(&self.request)).await,
-            Search::Brief => cut_short(self.persist(RedirectPolicy::brief(&self.request)).await),
+        let began = Instant::now();
+        // It needs no room among the searches, so calls stuck on other groups cannot keep it from a leader that is right here.
+        let reply = self.try_here().await;
+        match reply.refusal() {
+            None => reply,
+            // Its state takes kilobytes, which every call would otherwise allocate and copy.
+            Some(_) => Box::pin(self.search(reply, began, further)).await,
         }
     }
 
+    /// Goes on from this node's `reply`, to an attempt that `began` then.
+    async fn search(&self, reply: Reply, began: Instant, further: Option<Relays>) -> Reply {
+        let (charge, placed) = (self.outline.weight().charge, || (self.group(), self.holders()));
+        let Some(place) = self.ledger.forwarding_queue.enter(self.caller.owner(), charge, placed)
+        else {
+            return cut_short(reply);
+        };
+        if let Some(further) = further {
+            return self.relay(reply, began, further).await;
+        }
+        let policy = match place.search {
+            Search::UntilDeadline => RedirectPolicy::new(&self.request),
+            Search::Brief => RedirectPolicy::brief(&self.request),
+        };
+        let reply = self.persist(reply, began, policy).await;
+        if place.search == Search::Brief { cut_short(reply) } else { reply }
+    }
+
     /// Asks no node twice, and stops at the first that may have run the request.
-    async fn relay(&self, further: Relays) -> Reply {
+    async fn relay(&self, mut reply: Reply, began: Instant, further: Relays) -> Reply {
         // Its sender tries again, but cannot say how long earlier copies went unanswered.
         let time_limit = RedirectPolicy::new(&self.request).time_limit();
-        let time_limit = time_limit.map(|least| least.max(self.time_left() / 2));
-        let (mut reply, mut tried) = (self.try_here().await, vec![0]);
+        let time_limit = time_limit.map(|least| least.max((self.deadline - began) / 2));
+        let mut tried = vec![0];
         while let Some(refusal) = reply.refusal() {
             if refusal.reason() == Reason::OutcomeUnknown {
                 return Refusal::unanswered(self.outline.writes, &refusal.message).into();
@@ -158,9 +172,13 @@ impl<B: Backend> Call<'_, B> {
     }
 
     /// Goes on until there is an answer, or the policy allows no further attempt.
-    async fn persist(&self, mut redirect_policy: RedirectPolicy) -> Reply {
-        let relay_at = Instant::now() + RELAY_AFTER;
-        let mut reply = self.try_here().await;
+    async fn persist(
+        &self,
+        mut reply: Reply,
+        began: Instant,
+        mut redirect_policy: RedirectPolicy,
+    ) -> Reply {
+        let relay_at = began + RELAY_AFTER;
         let (mut last, mut guesses, mut relays, mut is_relayed) = (0, 0, 0, false);
         let quota =
             LazyLock::new(|| self.ledger.forwarding_queue.queue(self.group(), self.holders()));

@@ -19,16 +19,24 @@ use axum::{
     http::{Method, StatusCode, header::ALLOW},
     response::{IntoResponse, Response},
 };
-use futures::FutureExt;
+use futures::future::BoxFuture;
 use std::sync::Arc;
 use tonic::Status;
+
+/// Each call allocates and copies all of its state, even that of the steps which it never reaches.
+const MAX_CALL_BYTES: usize = 4 << 10;
+
+fn boxed<F: Future<Output = Response> + Send + 'static>(call: F) -> BoxFuture<'static, Response> {
+    const { assert!(size_of::<F>() <= MAX_CALL_BYTES, "give a call's rare steps boxes of their own") };
+    Box::pin(call)
+}
 
 impl<B: Backend> LedgerService<B> {
     /// Answers its own calls, and leaves the rest to `others`.
     pub(crate) fn before(self, others: Router) -> Service {
         let ledger = Arc::new(self);
         Arc::new(move |call| match call.uri().path() {
-            EXECUTE_PATH | PIPELINE_PATH => ledger.clone().check(call).boxed(),
+            EXECUTE_PATH | PIPELINE_PATH => boxed(ledger.clone().check(call)),
             _ => calls::route(&others, call),
         })
     }
