@@ -19,8 +19,6 @@ pub struct Config {
     pub max_batch: usize,
     /// How many quiet groups may wait for one [`Lane`](crate::Lane). More go to other lanes, and then to other workers.
     pub lane_batch: usize,
-    /// How many groups with deferred mail it takes at a time.
-    pub deferred_batch: usize,
     /// After this, deferred mail is treated as prompt.
     pub max_deferral: Duration,
     /// A group that is not hot, and has waited this long for the other workers, is run by the first lane.
@@ -53,7 +51,6 @@ impl Default for Config {
             min_batch: 16,
             max_batch: 32,
             lane_batch: 12,
-            deferred_batch: 4,
             max_deferral: Duration::from_millis(10),
             max_starvation: Duration::from_millis(10),
             // Gains quiet turns where the cores run out: a p99 of 32 and 29 ms against 61 and 33,

@@ -45,8 +45,8 @@ impl<H: Handler> Lane<H> {
             || self.index == 0 && self.worker.router.0.dispatcher.has_work_for_lane()
     }
 
-    /// Runs one batch, if it has groups with prompt mail. It never waits.
-    pub fn run_batch(&mut self) {
+    /// Runs one batch, if it has groups with prompt mail, and says whether it had. It never waits.
+    pub fn run_batch(&mut self) -> bool {
         self.hurry_overdue();
         let Worker { router, batch, .. } = &mut self.worker;
         router.0.lanes()[self.index].take_ready(batch);
@@ -54,7 +54,9 @@ impl<H: Handler> Lane<H> {
             router.0.dispatcher.take_for_lane(batch);
             self.take_starved();
         }
+        let has_batch = !self.worker.batch.is_empty();
         self.run_taken();
+        has_batch
     }
 
     /// This is aging. Where cores are short, a busy lane keeps the other workers off them. It would then go on
@@ -71,11 +73,11 @@ impl<H: Handler> Lane<H> {
         self.queue().deferred_since().map(|since| self.worker.router.0.clock.instant(since))
     }
 
-    /// Runs a few of the groups that have such mail. It never waits.
-    pub fn run_deferred(&mut self) {
+    /// Runs up to `count` of the groups that have such mail. It never waits.
+    pub fn run_deferred(&mut self, count: usize) {
         let Worker { router, batch, .. } = &mut self.worker;
         let (shared, now) = (&*router.0, router.0.clock.now());
-        for id in shared.lanes()[self.index].take_deferred(shared.config.deferred_batch, |_| true) {
+        for id in shared.lanes()[self.index].take_deferred(count, |_| true) {
             let head = &shared.groups.slot(id).head;
             let Some(class) = head.change(|mailbox| mailbox.hurry(now)) else { continue };
             let ready = Ready { id, class, lane: head.affinity.lane(), since: now };

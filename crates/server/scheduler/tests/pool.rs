@@ -323,7 +323,7 @@ fn deferred_mail_waits_for_spare_time_or_prompt_mail_or_its_limit() {
         let expected = [(2, 2), (1, 1)];
         lanes[0].run_batch();
         assert_eq!(Vec::from_iter(turns.try_iter()), expected[..in_batch]);
-        lanes[0].run_deferred();
+        lanes[0].run_deferred(4);
         assert_eq!(Vec::from_iter(turns.try_iter()), expected[in_batch..]);
         assert!(!lanes[0].has_work());
     }

@@ -5,8 +5,8 @@
 //! the one that syncs it.
 
 use super::{
-    Worker, core_migration::CoreMigration, crowding::Crowding, poll_interval::PollInterval,
-    synced::announce,
+    Worker, core_migration::CoreMigration, crowding::Crowding, deferred_turns::SpareTime,
+    poll_interval::PollInterval, synced::announce,
 };
 use crate::Node;
 use quillmark_gateway::run_ready_connections;
@@ -15,10 +15,6 @@ use quillmark_recorder::{Meter, Stage};
 use quillmark_scheduler::Lane;
 use std::{mem, sync::Arc, thread, time::Instant};
 use tokio::task::yield_now;
-
-/// Deferred turns may overrun a poll interval by one part in this many of the time that they have
-/// waited.
-const WAIT_PER_OVERRUN: u32 = 12;
 
 /// Must be a task of the runtime that its sockets run on, which has no other thread.
 pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
@@ -43,7 +39,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
             run_ready_connections().await;
         }
         announce(node, port);
-        lane.run_batch();
+        let is_busy = lane.run_batch();
         announce(node, port);
         flush(node, index);
         run_ready_connections().await;
@@ -52,7 +48,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
         let crowding = crowding.at(written);
         let end_of_beat = began + interval.next(written - began, crowding);
         escape.note_round(written - began);
-        let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
+        let ended = run_deferred(node, &mut lane, index, SpareTime { end_of_beat, is_busy }).await;
         node.lanes.note_round(node, index, began..ended, crowding);
         meter.note(recorder, began..ended);
         due = end_of_beat.max(ended);
@@ -67,14 +63,13 @@ async fn run_deferred(
     node: &Node,
     lane: &mut Lane<Worker>,
     index: usize,
-    end_of_beat: Instant,
+    spare: SpareTime,
 ) -> Instant {
     let mut has_run = false;
     while let Some(since) = lane.deferred_since()
-        && let now = Instant::now()
-        && now < end_of_beat + (now - since) / WAIT_PER_OVERRUN
+        && let Some(count) = spare.next_batch(since, has_run, Instant::now())
     {
-        lane.run_deferred();
+        lane.run_deferred(count);
         has_run = true;
     }
     if has_run {

@@ -11,6 +11,7 @@
 mod appliers;
 mod core_migration;
 mod crowding;
+mod deferred_turns;
 mod io;
 pub(crate) mod lane;
 mod lanes;
