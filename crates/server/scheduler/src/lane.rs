@@ -45,8 +45,8 @@ impl<H: Handler> Lane<H> {
             || self.index == 0 && self.worker.router.0.dispatcher.has_work_for_lane()
     }
 
-    /// Runs one batch, if it has groups with prompt mail, and says whether it had. It never waits.
-    pub fn run_batch(&mut self) -> bool {
+    /// Runs one batch, if it has groups with prompt mail. It never waits.
+    pub fn run_batch(&mut self) {
         self.hurry_overdue();
         let Worker { router, batch, .. } = &mut self.worker;
         router.0.lanes()[self.index].take_ready(batch);
@@ -54,9 +54,7 @@ impl<H: Handler> Lane<H> {
             router.0.dispatcher.take_for_lane(batch);
             self.take_starved();
         }
-        let has_batch = !self.worker.batch.is_empty();
         self.run_taken();
-        has_batch
     }
 
     /// This is aging. Where cores are short, a busy lane keeps the other workers off them. It would then go on

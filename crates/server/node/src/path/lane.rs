@@ -5,7 +5,7 @@
 //! the one that syncs it.
 
 use super::{
-    Worker, core_migration::CoreMigration, crowding::Crowding, deferred_turns::SpareTime,
+    Worker, core_migration::CoreMigration, crowding::Crowding, deferred_turns,
     poll_interval::PollInterval, synced::announce,
 };
 use crate::Node;
@@ -39,7 +39,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
             run_ready_connections().await;
         }
         announce(node, port);
-        let is_busy = lane.run_batch();
+        lane.run_batch();
         announce(node, port);
         flush(node, index);
         run_ready_connections().await;
@@ -48,7 +48,7 @@ pub(crate) async fn run(node: Arc<Node>, mut lane: Lane<Worker>) -> ! {
         let crowding = crowding.at(written);
         let end_of_beat = began + interval.next(written - began, crowding);
         escape.note_round(written - began);
-        let ended = run_deferred(node, &mut lane, index, SpareTime { end_of_beat, is_busy }).await;
+        let ended = run_deferred(node, &mut lane, index, end_of_beat).await;
         node.lanes.note_round(node, index, began..ended, crowding);
         meter.note(recorder, began..ended);
         due = end_of_beat.max(ended);
@@ -63,11 +63,11 @@ async fn run_deferred(
     node: &Node,
     lane: &mut Lane<Worker>,
     index: usize,
-    spare: SpareTime,
+    end_of_beat: Instant,
 ) -> Instant {
     let mut has_run = false;
     while let Some(since) = lane.deferred_since()
-        && let Some(count) = spare.next_batch(since, has_run, Instant::now())
+        && let Some(count) = deferred_turns::next_batch(since, end_of_beat, Instant::now())
     {
         lane.run_deferred(count);
         has_run = true;
