@@ -141,12 +141,7 @@ impl Simulation {
             Packet::Question(call, question) => self.receive_question(from, to, call, *question),
             Packet::Answer(call, answer) => self.receive_answer(to, call, *answer),
             Packet::Reset => self.run_control_plane(to, Control::LinkReset(from)),
-            Packet::Spooled(stamp, append) => {
-                let has_entries =
-                    matches!(&append.body, Body::Append { entries, .. } if !entries.is_empty());
-                self.process(to).is_catching_up |= has_entries;
-                self.wire(to, |io| runtime::spool::deliver(io, from, stamp, append));
-            }
+            Packet::Spooled(stamp, append) => self.receive_entries(from, to, stamp, append),
             Packet::Message(stamp, envelope) => {
                 if !self.process(to).frame_filter.admits_stamp(from, stamp) {
                     trace!(self, "node {to} shuts out or holds {}", describe(&envelope));

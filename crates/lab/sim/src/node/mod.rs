@@ -23,7 +23,6 @@ use crate::{
 use quillmark_control::{ControlPlane, Settings, StartError, StopReason, next_incarnation};
 use quillmark_model::{DiskId, Moment, NodeId};
 use quillmark_replica::Budget;
-use quillmark_runtime::spool::ended;
 use quillmark_transactions::ProtectedTimestamps;
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -111,6 +110,7 @@ impl Simulation {
             ),
             log: Log::default(),
             spool: Spool::default(),
+            unread_appends: BTreeMap::new(),
             is_catching_up: false,
             unanswered: BTreeMap::new(),
             leaving: false,
@@ -170,7 +170,8 @@ impl Simulation {
             Step::EndSync => self.end_sync(node),
             Step::Flush => self.flush_now_and_then(node),
             Step::SendEntries(group, order) => self.send_entries(node, group, order),
-            Step::EndEntries(group, to, how) => self.wire(node, |io| ended(io, group, to, how)),
+            Step::TakeEntries(from) => self.take_entries(from, node),
+            Step::EndEntries(group, to, how) => self.end_entries(node, group, to, how),
             Step::SendSnapshot(group, order) => self.send_snapshot(node, group, order),
             Step::StageSnapshot(transfer) => self.stage_snapshot(node, *transfer),
             Step::EndSnapshot(group, to, how) => self.end_snapshot(node, group, to, how),

@@ -1,13 +1,16 @@
 //! The entries that a node keeps for members that lag, and their way to those members.
 
 use crate::{
-    event_queue::MILLISECOND,
+    event_queue::{MILLISECOND, Micros},
     simulation::Simulation,
     world::{Packet, Step},
 };
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Body, Envelope, GroupId, IncarnationStamp, NodeId, ReplicaId};
 use quillmark_replica::{Delivery, EntriesOrder, SpoolTask};
-use quillmark_runtime::spool::{appends, may_send};
+use quillmark_runtime::spool::{appends, deliver, ended, may_send};
+
+/// As on a real node.
+const ROOM_POLL: Micros = 2 * MILLISECOND;
 
 impl Simulation {
     pub(super) fn hand_to_spool(&mut self, node: NodeId, group: GroupId, task: SpoolTask) {
@@ -61,5 +64,55 @@ impl Simulation {
         });
         duration += self.rng.duration(100..10 * MILLISECOND);
         self.later(node, duration, Step::EndEntries(group, order.to, delivery));
+    }
+
+    pub(crate) fn receive_entries(
+        &mut self,
+        from: NodeId,
+        node: NodeId,
+        stamp: IncarnationStamp,
+        append: Envelope,
+    ) {
+        let unread = self.process(node).unread_appends.entry(from).or_default();
+        unread.push_back((stamp, append));
+        if unread.len() == 1 {
+            self.take_entries(from, node);
+        }
+    }
+
+    /// The receiver sets the pace. It hands an append to its replica only when there is room for the entries.
+    pub(super) fn take_entries(&mut self, from: NodeId, node: NodeId) {
+        loop {
+            let process = self.process(node);
+            let unread = process.unread_appends.entry(from).or_default();
+            let Some((_, next)) = unread.front() else { return };
+            let has_entries =
+                matches!(&next.body, Body::Append { entries, .. } if !entries.is_empty());
+            if has_entries && !process.budget.has_room_for_catch_up(true) {
+                self.counts.note("spool: waits for room");
+                return self.later(node, ROOM_POLL, Step::TakeEntries(from));
+            }
+            let (stamp, append) = unread.pop_front().expect("there is a next one");
+            process.is_catching_up |= has_entries;
+            self.wire(node, |io| deliver(io, from, stamp, append));
+        }
+    }
+
+    /// A transfer lasts until the receiver has read it, or is out of reach.
+    pub(super) fn end_entries(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        to: ReplicaId,
+        how: Delivery,
+    ) {
+        let unread = self.running(to.node()).and_then(|it| it.unread_appends.get(&node));
+        if !unread.is_some_and(|it| it.iter().any(|(_, append)| append.group == group)) {
+            self.wire(node, |io| ended(io, group, to, how));
+        } else if self.reaches(node, to.node()) {
+            self.later(node, ROOM_POLL, Step::EndEntries(group, to, how));
+        } else {
+            self.wire(node, |io| ended(io, group, to, Delivery::Failed));
+        }
     }
 }

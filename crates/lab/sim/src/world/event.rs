@@ -60,6 +60,8 @@ pub(crate) enum Step {
     EndSync,
     Flush,
     SendEntries(GroupId, EntriesOrder),
+    /// Looks again for room for the spooled appends from that node.
+    TakeEntries(NodeId),
     EndEntries(GroupId, ReplicaId, Delivery),
     SendSnapshot(GroupId, SnapshotOrder),
     StageSnapshot(Box<Transfer>),

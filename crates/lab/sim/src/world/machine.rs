@@ -15,7 +15,11 @@ use quillmark_model::{
 use quillmark_replica::Budget;
 use quillmark_runtime::expiry::{Permit, Schedule};
 use quillmark_time::Aging;
-use std::{collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    sync::Arc,
+};
 
 /// The true wall clock when a simulation begins.
 pub(crate) const EPOCH: Micros = 1_800_000_000 * SECOND;
@@ -82,6 +86,8 @@ pub(crate) struct Process {
     pub(crate) coordinator: CoordinatorSeat,
     pub(crate) log: Log,
     pub(crate) spool: Spool,
+    /// Each node's spooled appends that wait for room here, as they would in a socket.
+    pub(crate) unread_appends: BTreeMap<NodeId, VecDeque<(IncarnationStamp, model::Envelope)>>,
     /// Whether spooled entries have arrived since the last report on the disk.
     pub(crate) is_catching_up: bool,
     /// What has yet to be answered, and since when.
