@@ -93,3 +93,28 @@ fn a_follower_that_missed_the_last_notice_loses_nothing_when_its_leader_dies() {
         simulation.recover_unaided();
     }
 }
+
+/// Bug 956.
+#[test]
+fn a_follower_with_little_room_for_applying_takes_a_long_transfer_of_spooled_entries() {
+    let limits = Limits {
+        retained_bytes: 6 << 10,
+        entry_bytes: 8 << 10,
+        group_log_bytes: 500,
+        ..Limits::default()
+    };
+    for seed in 0..SEEDS {
+        let mut simulation =
+            Simulation::calm_with(seed, 3, 1, |it| (it.limits, it.spool_bytes) = (limits, 1 << 20));
+        let nodes = simulation.nodes_of(0);
+        simulation.begin_absence(Absence::Down(nodes[2]));
+        simulation.run_for(3 * SECOND);
+        (0..300).for_each(|_| simulation.demand_writes(600));
+        simulation.scenario.scheduling = 20_000;
+        simulation.end_absence(&Absence::Down(nodes[2]));
+        let (last, lagger) = (simulation.oracle.last_committed(0), nodes[2]);
+        let has_caught_up =
+            |it: &Simulation| it.status(lagger, 0).is_some_and(|it| it.applied >= last);
+        assert!(simulation.run_until(10 * SECOND, has_caught_up), "seed {seed}");
+    }
+}
