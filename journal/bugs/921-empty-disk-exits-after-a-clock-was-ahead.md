@@ -24,3 +24,6 @@ The manual said that this happens if the clock is behind the node's last start. 
 ## What could be tried
 
 A process that has not yet been admitted by any neighbour could take a greater number without exiting. That changes the rule that fences off clones, so it needs the simulator first.
+
+A simpler way is for such a process to start itself again, once. That is safe, since a supervisor may do the same. But it may also be an old process that has been cut off since its start,
+and would then oust the one that serves. So it would need a limit on its age too. Neither was built, since the gain is one restart, which supervisors already make.

@@ -594,7 +594,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | open | None | |
 | 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | open | None | |
 | 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | fixed | `a_sole_survivor_that_has_restarted_serves_reads_and_takes_the_time_from_its_replacements` | Ledger time stands still on a sole survivor that has restarted |
-| 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | open, in the simulator | None; seed 493001626 shows it | None |
+| 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | fixed, in the simulator | `a_follower_with_little_room_for_applying_takes_a_long_transfer_of_spooled_entries` | None |
 | 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | fixed | `two_wrong_clocks_of_five_stay_outvoted_when_two_other_nodes_die` | With five or more nodes, a start of all always needs three clocks that agree |
