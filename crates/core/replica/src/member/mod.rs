@@ -80,8 +80,7 @@ struct QuiescedState {
     salvaged: Option<Box<[StateHash; 2]>>,
     /// Whether its copy is damaged, and waits to be replaced.
     is_quarantined: bool,
-    /// Whether its latest draft or read needed the apply pool, as the next then probably will.
-    needs_pool: bool,
+    pool_use: write::pool_use::PoolUse,
 }
 
 impl<T> Member<T> {

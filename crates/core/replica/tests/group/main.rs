@@ -4,6 +4,7 @@
 mod agreement;
 mod answers;
 mod backlog;
+mod crowded_pool;
 mod fixture;
 mod forgetting;
 mod full_disks;

@@ -87,7 +87,7 @@ impl<T> Member<T> {
         let read =
             |applier: &mut Applier, context: Context<'_>| applier.read_in_memory(context, &reading);
         let read_result = self.in_place(reading.cost(), read, turn);
-        self.kept.needs_pool = read_result.is_none();
+        self.kept.pool_use.note_read(read_result.is_none());
         match read_result {
             Some(read_result) => self.take_read_result(read_result, turn),
             None => {

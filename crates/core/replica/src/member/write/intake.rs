@@ -47,7 +47,8 @@ impl<T> Member<T> {
             let message = format!("the leader cannot take this now: {complaint}");
             return turn.refuse(waiting.ticket, Refusal { message, ..Refusal::busy(100_000) });
         }
-        if self.kept.needs_pool && !self.pools_admit(&waiting, turn) {
+        let needs_pool = self.kept.pool_use.is_likely(|| waiting.request.writes());
+        if needs_pool && !self.pools_admit(&waiting, turn) {
             return turn.refuse(waiting.ticket, Refusal::busy(10_000));
         }
         match rank.filter(|_| self.lacks_memory_for(&waiting, turn)) {

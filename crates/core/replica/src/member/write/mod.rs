@@ -5,6 +5,7 @@ pub(super) mod cross_check;
 pub(super) mod disk_space;
 pub(super) mod in_place;
 pub(super) mod intake;
+pub(super) mod pool_use;
 pub(super) mod prune;
 pub(super) mod rate_limit;
 pub(super) mod requests;

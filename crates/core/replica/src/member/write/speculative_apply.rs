@@ -216,7 +216,10 @@ impl<T> Member<T> {
             |applier: &mut Applier, context: Context<'_>| applier.draft_in_memory(context, &order);
         let may_try = is_next && !order.is_careful;
         let drafted = may_try.then(|| self.in_place(bytes, draft, turn)).flatten();
-        self.kept.needs_pool = drafted.is_none();
+        // One that is only queued behind a read may well need no disk itself.
+        if drafted.is_some() || !self.work.readings.is_running() {
+            self.kept.pool_use.note_draft(drafted.is_none());
+        }
         match drafted {
             Some(drafted) => self.take_draft(drafted, turn),
             None => turn.hand_to_applier(Task::Draft(order)),
