@@ -163,6 +163,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 151. [An abort is proved before it is logged](151-aborts-are-proved.md).
 152. [Proxies that repeat calls](152-repeating-proxies.md). A client marks its HTTP/2 settings, and without the mark a refusal leaves a write in doubt.
 153. [Searching for the metadata group's leader by lot](153-searches-by-lot.md).
+420. [Keeping the metadata group working while a zone returns](420-a-returning-zone.md). A backlog for distant nodes, backoff with jitter, and incarnations in pages.
 160. [Thin link-time optimisation](160-build-time.md).
 161. [No old peers](161-no-old-peers.md). Version 0.4 is installed by stopping every node, so no protocol exists twice.
 162. [Capacity tests run alone](162-capacity-tests-run-alone.md).

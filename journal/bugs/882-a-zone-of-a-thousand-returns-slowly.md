@@ -1,15 +1,25 @@
 # 882. Among 1,000 nodes, a returning zone can overload the metadata group for minutes
 
-**Status:** open. It has no test of its own.
+**Status:** fixed in virtual time, but not run again on a thousand real nodes. The four tests in `control/tests/cluster/zones.rs` fail without the fix.
 
 **Found by:** [1,000 nodes on 126 small virtual machines](../investigations/separate-machines-0.4.md#a-thousand-nodes). A zone of 333 was not let in within 35 s of its start. The loss of another zone then stopped the cluster.
 The metadata group still could not serve 150 s after that zone's start, though every node was running.
 
-## Likely cause
+## Cause
 
-Every returning node calls on the five members of the metadata group, and calls again when it gets no answer. The first member had over 1,100 open files, and its links timed out 900 times. It shared 3 cores with seven other nodes. No profile was taken.
+The members' heartbeats waited in one queue with the requests of the whole cluster, and a member sent nothing while it worked that queue off. So the members lost each other.
+With no leader, every node repeated its requests to all five, and asked them for the clock, without backing off. That kept them behind.
 
-## What helps
+A return also held up other nodes' fences. The placement driver began no round while any incarnation was being stored, and left fences out of each round that had a join.
 
-With machines of their own for those five, a zone was back within 35 s, and missed 741 deadlines. A zone that was started at one machine of eight nodes a second was let in at about that pace.
-Random exponential backoff that grows with the cluster has not been tried.
+That is how 999 control planes fail in virtual time. No profile of the real failure exists.
+
+## Fix
+
+A bounded backlog for the messages of distant nodes, exponential backoff with jitter, and less work for each node that returns. [Entry 420](../420-a-returning-zone.md) has the counts.
+
+## Cost
+
+After a long outage of the metadata group, the nodes of a cluster of 1,000 come back over about 12 s. The incarnation table is stored under several keys once node ids exceed 63.
+
+The loss of a second zone before the first is back still stops the groups that have a replica in each, as it must.

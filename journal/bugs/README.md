@@ -592,7 +592,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 951 | [`audit --repair` could reverse a late leg in a restored cluster](951-restored-late-leg-is-reversed.md) | fixed | `a_late_leg_is_not_reversed_after_a_restore_though_ledger_time_is_ahead_of_the_clocks` | As for 950 |
 | 945 | [Tests that demand no handover overlooked a node that began to limp](945-tests-overlook-a-limping-node.md) | fixed, in the tests | `nodes_that_stall_together_do_not_put_out_the_one_that_runs` | None |
 | 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | open | None | |
-| 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | open | None | |
+| 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | fixed in virtual time | `slow_members_keep_hearing_each_other_and_let_the_zone_in` | Format; after a long outage of the metadata group, 1,000 nodes come back over 12 s |
 | 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | fixed | `a_sole_survivor_that_has_restarted_serves_reads_and_takes_the_time_from_its_replacements` | Ledger time stands still on a sole survivor that has restarted |
 | 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | fixed, in the simulator | `a_follower_with_little_room_for_applying_takes_a_long_transfer_of_spooled_entries` | None |
 | 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |

@@ -2309,3 +2309,9 @@ A print of each node's map and clock showed the same in all three. The cluster h
 
 Those two cannot tell their state from that in which theirs are the two wrong clocks, so refusing writes is what the guarantee demands. `two_nodes_of_five_start_the_clock_once_a_third_runs_on_an_empty_disk` demands it too.
 The oracle's `can_date` now excuses a node that has no clock and can inherit none, if it reaches fewer than three nodes, itself included, of five or more. With any third node in reach, service is owed as before.
+## The quiet of an upgraded cluster
+
+`an_upgraded_cluster_is_as_quiet_as_before` counted the metadata group's requests for a minute before and after an upgrade, and allowed three more. Each of three members makes one a second, so a minute holds 177 to 183 by its phase alone.
+The first minute held 177, which left no allowance. [Entry 420](../420-a-returning-zone.md) let a round begin sooner, and the second minute then held 181, with the extra request in its first second.
+
+The test now counts for ten minutes each time, and allows six more. So it tolerates 0.6 lasting requests a minute where the old one was written to tolerate three, but three more in a single burst. It has not had a second reading.

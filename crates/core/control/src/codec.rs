@@ -24,6 +24,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     rest.is_empty().then_some(value)
 }
 
+/// The value that `bytes` begin with. The rest is not read.
+pub(crate) fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+}
+
 /// The `message` of an [`Action::SendWithTime`](crate::Action::SendWithTime), as it is sent.
 pub fn with_time(message: Bytes, time: u64) -> Bytes {
     [&message[..], &time.to_le_bytes()].concat().into()

@@ -27,6 +27,7 @@ use crate::{
         placement_driver::{PlacementDriver, PlannerContext},
     },
     outbox::{Actions, Storing},
+    pacing::Jitter,
     rejoin::{Rejoin, Responder},
     reviews::publisher::Publisher,
     waiting,
@@ -50,12 +51,18 @@ pub struct ControlPlane {
     unix_micros: u64,
     clock: ClusterClock,
     next_clock_question: Moment,
+    /// How much later than that the question is asked, once that has been drawn.
+    clock_question_delay: Option<Duration>,
+    jitter: Jitter,
     command_clock: CommandClock,
     usage_range: UsageRange,
     heat_gauge: HeatGauge,
     outbox: Actions,
     monitor: Monitor,
     incarnations: Incarnations,
+    /// Whether the table has changed since heartbeats were last sent for its sake.
+    has_untold_incarnations: bool,
+    next_telling: Moment,
     map_store: MapStore,
     map_check: MapCheck,
     addresses: Addresses,
@@ -119,6 +126,8 @@ impl ControlPlane {
             unix_micros: 0,
             clock: ClusterClock::new(node, incarnation, now),
             next_clock_question: now,
+            clock_question_delay: None,
+            jitter: Jitter::new(incarnation),
             command_clock: CommandClock::default(),
             usage_range: UsageRange::default(),
             heat_gauge: HeatGauge::default(),
@@ -128,6 +137,8 @@ impl ControlPlane {
             publisher: Publisher::new(disk, monitor.frame_filter().clone()),
             monitor,
             incarnations,
+            has_untold_incarnations: false,
+            next_telling: now,
             unbootstrapped: map_store.durable().is_none().then(unbootstrapped),
             map_store,
             map_check: MapCheck::default(),
@@ -188,10 +199,12 @@ impl ControlPlane {
             }
             Phase::StoringIdentity | Phase::Over => return self.now + HEARTBEAT_INTERVAL,
         }
-        let metadata_client = self.map_store.durable().and(self.metadata_client.next_wake());
-        let placement_driver =
-            self.placement_driver.next_wake().filter(|_| !self.incarnations.is_storing());
-        let wakes = [self.publisher.next_wake(), metadata_client, placement_driver];
+        let wakes = [
+            self.publisher.next_wake(),
+            self.map_store.durable().and(self.metadata_client.next_wake(self.now)),
+            self.placement_driver.next_wake(self.incarnations.stored_table_version()),
+            self.has_untold_incarnations.then_some(self.next_telling),
+        ];
         wakes.into_iter().flatten().fold(self.monitor.next_wake(), Moment::min)
     }
 
@@ -223,6 +236,11 @@ impl ControlPlane {
     /// The frame filter for the network threads.
     pub fn frame_filter(&self) -> Arc<FrameFilter> {
         self.monitor.frame_filter().clone()
+    }
+
+    /// Whether this node exchanges heartbeats with `node`.
+    pub(crate) fn watches(&self, node: NodeId) -> bool {
+        self.monitor.watches(node)
     }
 
     /// The disk that this node runs on.
@@ -414,6 +432,7 @@ impl ControlPlane {
         let context = PlannerContext {
             command_time: self.command_clock.read(self.now),
             node: self.disk.node,
+            stored_table_version: self.incarnations.stored_table_version(),
             map_store: &mut self.map_store,
             monitor: &self.monitor,
             outbox: &mut self.outbox,

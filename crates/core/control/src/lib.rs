@@ -8,6 +8,7 @@
 //! a node and a simulator run the same code.
 
 mod advice;
+mod backlog;
 mod codec;
 mod control_plane;
 mod error;
@@ -17,6 +18,7 @@ mod map;
 mod message;
 mod metadata;
 mod outbox;
+mod pacing;
 mod rejoin;
 mod removals;
 mod reviews;
@@ -26,6 +28,7 @@ mod waiting;
 mod warnings;
 
 pub use advice::{Notice, notices, objection_to_destroying};
+pub use backlog::Backlog;
 pub use codec::with_time;
 pub use control_plane::ControlPlane;
 pub use error::{CommandError, StartError, StopReason};

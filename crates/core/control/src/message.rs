@@ -2,6 +2,7 @@
 //! reordered.
 
 use crate::{
+    codec,
     joining::incarnation_tables::IncarnationTable,
     rejoin::{Answer, Page},
 };
@@ -114,6 +115,33 @@ pub(crate) enum Body {
     Retired(Retirement),
     /// The sender has retired, and all its replicas have stopped for good.
     LastWord,
+}
+
+/// Which [`Body`] a control message has, and which [`MetadataRequest`] if it has one. Each is named
+/// by its place among the variants.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Kind(u8, u8);
+
+impl Kind {
+    const METADATA_REQUEST: u8 = 12;
+    const RELAYED_REPORT: u8 = 24;
+    const RELAYED: u8 = 26;
+
+    /// Reads only the message's first bytes.
+    pub(crate) fn of(bytes: &[u8]) -> Kind {
+        match codec::decode_start::<(Header, u8)>(bytes) {
+            Some((_, body @ Kind::METADATA_REQUEST)) => {
+                let start = codec::decode_start::<(Header, u8, PendingId, u8)>(bytes);
+                Kind(body, start.map_or(0, |(.., request)| request))
+            }
+            start => Kind(start.map_or(0, |(_, body)| body), 0),
+        }
+    }
+
+    /// Whether its sender is not its author.
+    pub(crate) fn is_passed_on(self) -> bool {
+        matches!(self.0, Kind::RELAYED_REPORT | Kind::RELAYED)
+    }
 }
 
 /// What a retired node is told in place of the map.

@@ -1,7 +1,7 @@
 //! Whose wall clocks the cluster clock follows, and how a node gets it if no neighbour has it.
 
 use super::ControlPlane;
-use crate::message::Body;
+use crate::{message::Body, pacing};
 use quillmark_model::{Disk, NodeId};
 use quillmark_placement::{DiskState, Map, NodeState};
 use quillmark_time::ClockTrouble;
@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// The time between a node's questions. Each may cost a connection.
 const ASKING_INTERVAL: Duration = Duration::from_millis(500);
+/// A random delay of up to this much for each node comes on top, so a voter is asked about 125 times a second at most.
+const DELAY_PER_NODE: Duration = Duration::from_millis(16);
 
 impl ControlPlane {
     pub(super) fn judge_clocks(&mut self) {
@@ -24,13 +26,22 @@ impl ControlPlane {
         // Heartbeats mostly bring the clock before the first question is due.
         if !self.clock.is_out_of_touch() || voters.is_empty() || self.is_retired() {
             self.next_clock_question = self.now + ASKING_INTERVAL;
-        } else if self.next_clock_question <= self.now {
+            self.clock_question_delay = None;
+        } else if self.next_clock_question + self.draw_clock_question_delay(&voters) <= self.now {
+            self.clock_question_delay = None;
             self.next_clock_question = self.now + ASKING_INTERVAL;
             let is_distant = |&it: &NodeId| it != self.disk.node && !self.monitor.watches(it);
             for voter in voters.into_iter().filter(is_distant) {
                 self.outbox.send(voter, Body::AskClock(self.clock.report(voter)));
             }
         }
+    }
+
+    /// Whatever puts one node out of touch may do so to all, and they must not all ask at once.
+    fn draw_clock_question_delay(&mut self, voters: &[NodeId]) -> Duration {
+        let map = self.map_store.durable().filter(|_| !voters.contains(&self.disk.node));
+        let longest = map.map(|it| pacing::for_each_node(it, DELAY_PER_NODE)).unwrap_or_default();
+        *self.clock_question_delay.get_or_insert_with(|| self.jitter.up_to(longest))
     }
 
     /// Five nodes, or three if the cluster has fewer. Only retiring a node lowers that number, since

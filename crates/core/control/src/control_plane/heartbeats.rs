@@ -5,8 +5,13 @@ use crate::Action;
 use crate::joining::incarnation_tables::IncarnationTable;
 use crate::message::Body;
 use crate::outbox::Storing;
+use crate::pacing;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{IncarnationId, NodeId};
+use std::time::Duration;
+
+/// Between two rounds of heartbeats that tell of incarnations. It comes to 19 ms among 1,000 nodes.
+const PAUSE_PER_NODE: Duration = Duration::from_micros(20);
 
 impl ControlPlane {
     /// Takes in a complete incarnation table of a node of this cluster. Returns whether its control
@@ -49,7 +54,7 @@ impl ControlPlane {
         } else if incarnation > self.settings.incarnation && self.phase != Phase::Over {
             self.incarnations.learn(node, incarnation);
             self.fall_silent();
-            self.outbox.store(Storing::Successor, vec![self.incarnations.value()]);
+            self.outbox.store(Storing::Successor, self.incarnations.values());
         }
     }
 
@@ -63,6 +68,17 @@ impl ControlPlane {
     fn tell_incarnations(&mut self) {
         if self.incarnations.begin_store(&mut self.outbox) {
             self.monitor.frame_filter().set_table_version(self.outbox.tables.table_version());
+            self.has_untold_incarnations = true;
+        }
+    }
+
+    /// Neighbours hold this node's frames until they have its table, so that goes out at once. But
+    /// while much of a large cluster starts, one round of heartbeats tells of many incarnations.
+    pub(super) fn beat_for_incarnations(&mut self) {
+        if self.has_untold_incarnations && self.now >= self.next_telling {
+            let pause = self.map_store.latest().map(|it| pacing::for_each_node(it, PAUSE_PER_NODE));
+            self.next_telling = self.now + pause.unwrap_or_default();
+            self.has_untold_incarnations = false;
             self.monitor.beat_now();
         }
     }

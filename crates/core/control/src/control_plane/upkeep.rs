@@ -34,6 +34,7 @@ impl ControlPlane {
         let destroyed = map.map(|map| self.rejoin.destroyed.unrecorded(map)).unwrap_or_default();
         let sum = map.map(|map| map.sum()).unwrap_or_default();
         self.judge_clocks();
+        self.beat_for_incarnations();
 
         // The view goes out first, so that no peer acts on a heartbeat that it does not reflect.
         let heartbeats = self.monitor.heartbeats();
@@ -61,9 +62,7 @@ impl ControlPlane {
         }
         if !self.keeps_metadata() {
             self.placement_driver.step_down(0, &mut self.outbox);
-        } else if !self.incarnations.is_storing() {
-            // A round then leaves the incarnation of whoever it answers stored on a majority of the
-            // metadata group, so whichever member later lifts a fence knows of it.
+        } else {
             let (placement_driver, context) = self.placement_driver_at_desk();
             placement_driver.pursue(context);
         }

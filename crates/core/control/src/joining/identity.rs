@@ -27,10 +27,8 @@ pub(crate) fn recover(
 /// one.
 pub(crate) fn store(disk: Disk, incarnations: &Incarnations, outbox: &mut Actions) {
     let identity = (IDENTITY_KEY.into(), Some(codec::encode(&disk)));
-    outbox.store(
-        Storing::Identity,
-        vec![identity, incarnations.value(), (SHUTDOWN_FENCE_KEY.into(), None)],
-    );
+    let values = [vec![identity], incarnations.values(), vec![(SHUTDOWN_FENCE_KEY.into(), None)]];
+    outbox.store(Storing::Identity, values.concat());
 }
 
 /// Whether `disk` may be part of the cluster that `map` describes.

@@ -21,11 +21,14 @@ use bytes::Bytes;
 use quillmark_liveness::Heartbeat;
 use quillmark_model::{IncarnationId, IncarnationStamp, NodeId};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
+/// The key of the table's first page, and the start of the others' keys.
 const KEY: &str = "boots";
+/// The table is stored in pages of node ids, so that news of one node costs a write of bounded size.
+const NODES_PER_PAGE: NodeId = 64;
 /// An incarnation counts nanoseconds. Up to this many are added at random, to tell apart copies of
 /// one disk.
 const MAX_STEP: u64 = 1 << 24;
@@ -42,9 +45,18 @@ pub fn next_incarnation(
     unix_micros: u64,
     random: u64,
 ) -> IncarnationId {
-    let latest = codec::recover::<Latest>(recovered, KEY).ok().flatten().unwrap_or_default();
+    let latest = read_pages(recovered).unwrap_or_default();
     let last = latest.get(&node).map_or(0, |incarnation| incarnation.0);
     IncarnationId(last.max(unix_micros.saturating_mul(1_000)).saturating_add(1 + random % MAX_STEP))
+}
+
+/// Earlier releases kept the whole table under the first key, so any page may name any node.
+fn read_pages(recovered: &Recovered) -> Result<Latest, StartError> {
+    let mut latest = Latest::new();
+    for key in recovered.keys().filter(|key| key.starts_with(KEY)) {
+        raise(&mut latest, codec::recover::<Latest>(recovered, key)?.unwrap_or_default());
+    }
+    Ok(latest)
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +66,7 @@ pub(crate) struct Incarnations {
     /// What that has beyond this node's table.
     news: Latest,
     stored: Latest,
+    stored_table_version: u64,
     /// The writes in flight, oldest first. Each incarnation that is learnt adds at most one.
     storing: VecDeque<Store>,
     /// The stamps whose tables add nothing to `latest`, and that no write has taken on yet.
@@ -66,7 +79,8 @@ pub(crate) struct Incarnations {
 
 #[derive(Debug)]
 struct Store {
-    latest: Latest,
+    news: Latest,
+    table_version: u64,
     stamps: BTreeMap<NodeId, IncarnationStamp>,
 }
 
@@ -77,7 +91,7 @@ impl Incarnations {
         recovered: &Recovered,
         (node, incarnation): (NodeId, IncarnationId),
     ) -> Result<Incarnations, StartError> {
-        let mut stored: Latest = codec::recover(recovered, KEY)?.unwrap_or_default();
+        let mut stored = read_pages(recovered)?;
         stored.insert(node, incarnation);
         Ok(Incarnations { latest: stored.clone(), stored, ..Incarnations::default() })
     }
@@ -108,7 +122,7 @@ impl Incarnations {
 
     /// Takes note that the whole table of this `stamp` has been learnt.
     pub(crate) fn await_store(&mut self, node: NodeId, stamp: IncarnationStamp) {
-        raise(&mut self.stamps, [(node, stamp)]);
+        raise(&mut self.stamps, [(node, stamp)].into());
     }
 
     /// Those of the stamps whose tables are stored by now.
@@ -124,8 +138,9 @@ impl Incarnations {
             .all(|incarnations| incarnations.get(&node) == Some(&incarnation))
     }
 
-    pub(crate) fn is_storing(&self) -> bool {
-        !self.storing.is_empty()
+    /// The latest version of this node's table that is stored.
+    pub(crate) fn stored_table_version(&self) -> u64 {
+        self.stored_table_version
     }
 
     /// Gives back a `heartbeat` of the latest incarnation of `node`, now if that is stored, and
@@ -138,9 +153,19 @@ impl Incarnations {
         None
     }
 
-    /// The value that keeps all that is known.
-    pub(crate) fn value(&self) -> (String, Option<Bytes>) {
-        (KEY.into(), Some(codec::encode(&self.latest)))
+    /// The values that keep all that is known.
+    pub(crate) fn values(&self) -> Vec<(String, Option<Bytes>)> {
+        self.pages_with(&self.latest)
+    }
+
+    fn pages_with(&self, nodes: &Latest) -> Vec<(String, Option<Bytes>)> {
+        let firsts: BTreeSet<_> = nodes.keys().map(|node| node - node % NODES_PER_PAGE).collect();
+        let page = |first: NodeId| {
+            let key = if first == 0 { KEY.into() } else { format!("{KEY}/{first}") };
+            let page = self.latest.range(first..=first + (NODES_PER_PAGE - 1));
+            (key, Some(codec::encode(&BTreeMap::from_iter(page))))
+        };
+        firsts.into_iter().map(page).collect()
     }
 
     /// If anything was learnt, puts it in the table, begins to store it, and returns true. That
@@ -150,9 +175,10 @@ impl Incarnations {
         let is_news = !self.news.is_empty();
         if is_news {
             outbox.tables.begin_table_version();
-            outbox.tables.add(mem::take(&mut self.news));
-            self.storing.push_back(Store { latest: self.latest.clone(), stamps: BTreeMap::new() });
-            outbox.store(Storing::Incarnations, vec![self.value()]);
+            let (news, table_version) = (mem::take(&mut self.news), outbox.tables.table_version());
+            outbox.tables.add(news.clone());
+            outbox.store(Storing::Incarnations, self.pages_with(&news));
+            self.storing.push_back(Store { news, table_version, stamps: BTreeMap::new() });
         }
         let awaited = self.storing.back_mut().map(|store| &mut store.stamps);
         raise(awaited.unwrap_or(&mut self.stored_stamps), mem::take(&mut self.stamps));
@@ -161,19 +187,39 @@ impl Incarnations {
 
     /// Returns the heartbeats that were held.
     pub(crate) fn finish_store(&mut self) -> BTreeMap<NodeId, Heartbeat> {
-        let Store { latest, stamps } =
+        let Store { news, table_version, stamps } =
             self.storing.pop_front().expect("a store of incarnations was begun");
-        self.stored = latest;
+        self.stored.extend(news);
+        self.stored_table_version = table_version;
         raise(&mut self.stored_stamps, stamps);
         mem::take(&mut self.held)
     }
 }
 
-fn raise(
-    known: &mut BTreeMap<NodeId, IncarnationStamp>,
-    stamps: impl IntoIterator<Item = (NodeId, IncarnationStamp)>,
-) {
-    for (node, stamp) in stamps {
-        known.entry(node).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+fn raise<T: Copy + Ord>(known: &mut BTreeMap<NodeId, T>, others: BTreeMap<NodeId, T>) {
+    for (node, other) in others {
+        known.entry(node).and_modify(|it| *it = other.max(*it)).or_insert(other);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_was_stored_whole_is_kept_through_later_writes_of_pages() {
+        let nodes = (1..=200).chain([NodeId::MAX]);
+        let mut expected: Latest = nodes.map(|node| (node, IncarnationId(5))).collect();
+        let mut disk = Recovered::from([(KEY.into(), codec::encode(&expected))]);
+        for (start, other) in [(6, 3), (7, 64), (8, NodeId::MAX)] {
+            let start = IncarnationId(start);
+            let mut incarnations = Incarnations::recover(&disk, (100, start)).unwrap();
+            let mut values = incarnations.values();
+            incarnations.learn(other, start);
+            values.extend(incarnations.pages_with(&incarnations.news));
+            disk.extend(values.into_iter().map(|(key, value)| (key, value.unwrap())));
+            expected.extend([(100, start), (other, start)]);
+            assert_eq!(read_pages(&disk).unwrap(), expected);
+        }
     }
 }

@@ -13,6 +13,7 @@ use quillmark_model::{Moment, PeerLogPosition, Position};
 use quillmark_placement::{
     AccountSize, Change, Conditions, HotGroup, InitialNode, Map, Retention, plan,
 };
+use std::mem::discriminant;
 
 const DISK: Disk = Disk { node: 1, id: DiskId(7) };
 const INCARNATION: IncarnationId = IncarnationId(1_000);
@@ -168,6 +169,23 @@ fn every_body() -> Vec<Body> {
     ];
     let requests = every_request().into_iter().map(|it| Body::MetadataRequest(PENDING, it));
     others.into_iter().chain(notes_on_the_map()).chain(requests).collect()
+}
+
+#[test]
+fn the_first_bytes_of_a_message_show_its_kind() {
+    let kind = |body: &Body| Kind::of(&encode(&(Header::default(), body)));
+    let variants = |body: &Body| match body {
+        Body::MetadataRequest(_, request) => (discriminant(body), Some(discriminant(request))),
+        _ => (discriminant(body), None),
+    };
+    let bodies = every_body();
+    for one in &bodies {
+        let is_passed_on = matches!(one, Body::Relayed(_) | Body::RelayedReport(..));
+        assert_eq!(kind(one).is_passed_on(), is_passed_on, "{one:?}");
+        for other in &bodies {
+            assert_eq!(kind(one) == kind(other), variants(one) == variants(other), "{one:?}");
+        }
+    }
 }
 
 #[test]

@@ -6,11 +6,13 @@ use crate::{
     joining::reach::Reach,
     message::{Absent, MetadataRequest, Needs, PendingId},
     metadata::{
+        absences::REPORT_LIFE,
         map_freshness::MapFreshness,
         pending_requests::{PendingRequests, Purpose},
         read_confirmations::ReadConfirmations,
     },
     outbox::Actions,
+    pacing,
 };
 use quillmark_liveness::{Monitor, SUSPICION};
 use quillmark_model::{Disk, GroupId, MapVersion, Moment, NodeId, Versions};
@@ -24,7 +26,10 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING: usize = 1024;
 /// The pause before a join is asked for once more. A fenced node serves nothing meanwhile.
 const JOIN_REPEAT: Duration = Duration::from_millis(200);
-/// The same, for a report of a completed move or of a destroyed disk.
+/// Many nodes may return together. So a large cluster adds this much to that pause, and leaves as
+/// long between a node's reports of its neighbours' returns.
+const RETURN_PAUSE_PER_NODE: Duration = Duration::from_micros(500);
+/// The pause before a repeated report of a completed move or of a destroyed disk.
 const REPEAT: Duration = Duration::from_secs(1);
 /// How long completed moves are gathered into one report.
 const GATHER: Duration = Duration::from_millis(20);
@@ -65,6 +70,7 @@ pub(crate) struct MetadataClient {
     next_depart: Moment,
     next_done: Moment,
     next_absent: Moment,
+    next_return: Moment,
     next_filling: Moment,
     next_destroy: Moment,
     next_needs: Moment,
@@ -74,6 +80,8 @@ pub(crate) struct MetadataClient {
     reported: Absent,
     /// Whether the metadata group's leader has yet to answer that.
     is_unanswered: bool,
+    /// When the last report that went to every member expires.
+    held_by_all_until: Moment,
 }
 
 impl MetadataClient {
@@ -102,6 +110,7 @@ impl MetadataClient {
             next_depart: Moment(0),
             next_done: Moment(0),
             next_absent: Moment(0),
+            next_return: Moment(0),
             next_filling: Moment(0),
             space: None,
             heat: None,
@@ -112,6 +121,7 @@ impl MetadataClient {
             reports_early_until: Moment(0),
             reported: Absent::default(),
             is_unanswered: false,
+            held_by_all_until: Moment(0),
         }
     }
 
@@ -202,8 +212,23 @@ impl MetadataClient {
         now: Moment,
         outbox: &mut Actions,
     ) {
+        self.pending_requests.back_off(map, now);
         self.expire(now, outbox);
         self.reach.pursue(self.disk.node, map, now, outbox);
+        if !self.pending_requests.is_pausing(now) {
+            self.begin_requests(map, monitor, destroyed, now, outbox);
+        }
+        self.pending_requests.pursue(map, monitor, now, outbox);
+    }
+
+    fn begin_requests(
+        &mut self,
+        map: &Map,
+        monitor: &Monitor,
+        destroyed: Vec<Disk>,
+        now: Moment,
+        outbox: &mut Actions,
+    ) {
         let unconfirmed = self.confirmed.is_none() && self.has_past;
         let confirm = unconfirmed && !self.pending_requests.is_running(Purpose::Confirm);
         // A join comes second, so that the replicas which it brings are known to have no past.
@@ -237,7 +262,6 @@ impl MetadataClient {
                 self.pending_requests.start(pending_id, purpose, metadata_request, now + timeout);
             }
         }
-        self.pending_requests.pursue(map, monitor, now, outbox);
     }
 
     /// Passes on the last word of a retired `disk`, which repeats it until it is in the map.
@@ -256,10 +280,12 @@ impl MetadataClient {
         self.sealed.clear();
     }
 
-    pub(crate) fn next_wake(&self) -> Option<Moment> {
-        let reporting = !self.sealed.is_empty() && !self.pending_requests.is_running(Purpose::Done);
+    pub(crate) fn next_wake(&self, now: Moment) -> Option<Moment> {
+        let reporting = !self.sealed.is_empty()
+            && !self.pending_requests.is_running(Purpose::Done)
+            && !self.pending_requests.is_pausing(now);
         self.pending_requests
-            .next_wake()
+            .next_wake(now)
             .into_iter()
             .chain(reporting.then_some(self.next_done))
             .min()
@@ -273,7 +299,7 @@ impl MetadataClient {
         if recorded || now < self.next_join || self.pending_requests.is_running(Purpose::Join) {
             return None;
         }
-        self.next_join = now + JOIN_REPEAT;
+        self.next_join = now + JOIN_REPEAT + pacing::for_each_node(map, RETURN_PAUSE_PER_NODE);
         if stays_empty {
             // Its groups may need it until they have moved.
             return Some(Command::Unfence(self.disk));
@@ -353,7 +379,7 @@ impl MetadataClient {
             .then_some(MetadataRequest::Needs(Needs { heard, awaited }))
     }
 
-    /// A report goes out as soon as it changes. It is repeated until it is answered, and for as long
+    /// A report goes out as soon as it names anyone new, and soon after a return. It is repeated until it is answered, and for as long
     /// as it names anyone.
     fn absent(&mut self, map: &Map, monitor: &Monitor, now: Moment) -> Option<Absent> {
         let mut down: Vec<_> = monitor.absent_for(SUSPECT_AFTER.min(self.repair_after)).collect();
@@ -364,15 +390,26 @@ impl MetadataClient {
         let overdue: Vec<_> = monitor.absent_for(self.repair_after).collect();
         let last = &self.reported;
         let is_news = (&down, &early, &overdue) != (&last.down, &last.early, &last.overdue);
-        if !is_news && (down.is_empty() && !self.is_unanswered || now < self.next_absent) {
+        let lists = [(&down, &last.down), (&early, &last.early), (&overdue, &last.overdue)];
+        let has_grown = lists.iter().any(|(new, old)| new.iter().any(|it| !old.contains(it)));
+        let is_repeated = (!down.is_empty() || self.is_unanswered) && now >= self.next_absent;
+        if !(has_grown || is_repeated || is_news && now >= self.next_return) {
             return None;
+        }
+        if is_news {
+            self.next_return = now + pacing::for_each_node(map, RETURN_PAUSE_PER_NODE);
+        }
+        // The leader may be among the missing. A return concerns the other members only while they
+        // hold a report that says otherwise.
+        if has_grown
+            || self.is_unanswered && now >= self.next_absent
+            || is_news && now <= self.held_by_all_until
+        {
+            self.pending_requests.tell_all();
+            self.held_by_all_until = now + REPORT_LIFE;
         }
         self.next_absent = now + ABSENCE_INTERVAL;
         self.pending_requests.cancel(Purpose::Absent);
-        // The leader may be among the missing.
-        if is_news || self.is_unanswered {
-            self.pending_requests.tell_all();
-        }
         self.is_unanswered = true;
         self.reported = Absent { version: map.version(), down, early, overdue };
         Some(self.reported.clone())

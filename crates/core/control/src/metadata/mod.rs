@@ -1,6 +1,7 @@
 //! The metadata group, which holds the map: asking it for an edit, and making edits where it is led.
 
 pub(crate) mod absences;
+mod backoff;
 pub(crate) mod client;
 pub(crate) mod job;
 pub(crate) mod layout;

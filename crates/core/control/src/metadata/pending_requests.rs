@@ -1,7 +1,7 @@
 //! Carries metadata requests to whichever node leads the metadata group.
 
 use crate::message::{Body, MetadataRequest, PendingId};
-use crate::metadata::relay_routes::RelayRoutes;
+use crate::metadata::{backoff::Backoff, relay_routes::RelayRoutes};
 use crate::outbox::Actions;
 use quillmark_liveness::Monitor;
 use quillmark_model::{IncarnationId, Moment, NodeId};
@@ -48,6 +48,8 @@ pub(crate) struct PendingRequests {
     turn: usize,
     /// Whether the next report of missing neighbours goes to every member.
     tells_all: bool,
+    /// While it pauses, only operators' commands are sent or expire.
+    backoff: Backoff,
     pub(crate) relay_routes: RelayRoutes,
 }
 
@@ -65,10 +67,14 @@ struct PendingRequest {
 }
 
 impl PendingRequest {
+    fn is_operators(&self) -> bool {
+        matches!(self.purpose, Purpose::Operator(_))
+    }
+
     /// An operator's command may not, since a late copy could outlive its refusal. Its caller can ask
     /// another node. But an expiry is never refused, and a late copy of it changes nothing.
     fn may_be_relayed(&self) -> bool {
-        !matches!(self.purpose, Purpose::Operator(_))
+        !self.is_operators()
             || matches!(
                 self.metadata_request,
                 MetadataRequest::Command(Command::Change { change: Change::ExpireHistory(_), .. })
@@ -78,8 +84,28 @@ impl PendingRequest {
 
 impl PendingRequests {
     pub(crate) fn new(node: NodeId, incarnation: IncarnationId) -> PendingRequests {
-        let (open, relay_routes) = (BTreeMap::new(), RelayRoutes::new(node, incarnation));
-        PendingRequests { incarnation, open, leader: 0, turn: 0, tells_all: false, relay_routes }
+        PendingRequests {
+            incarnation,
+            open: BTreeMap::new(),
+            leader: 0,
+            turn: 0,
+            tells_all: false,
+            backoff: Backoff::new(incarnation),
+            relay_routes: RelayRoutes::new(node, incarnation),
+        }
+    }
+
+    /// Begins a pause, if the metadata group has left this node unanswered for too long.
+    pub(crate) fn back_off(&mut self, map: &Map, now: Moment) {
+        if self.open.is_empty() {
+            self.backoff.reset();
+        } else if let Some(pause) = self.backoff.wait(map, now) {
+            self.relay_routes.paused = pause;
+        }
+    }
+
+    pub(crate) fn is_pausing(&self, now: Moment) -> bool {
+        self.backoff.is_pausing(now)
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -138,6 +164,7 @@ impl PendingRequests {
         }
         let pending_request = self.open.remove(&pending_id)?;
         self.leader = leader;
+        self.backoff.reset();
         // A relayed copy is answered directly too, perhaps over a link that works only that way.
         if !way.is_empty() {
             self.relay_routes.prove(way, now);
@@ -167,8 +194,8 @@ impl PendingRequests {
 
     /// Gives up on the pending requests whose time has run out by `now`.
     pub(crate) fn expire(&mut self, now: Moment) -> Vec<Purpose> {
-        let expired =
-            self.open.extract_if(.., |_, pending_request| pending_request.deadline <= now);
+        let runs = self.runs(now);
+        let expired = self.open.extract_if(.., |_, it| runs(it) && it.deadline <= now);
         expired.map(|(_, pending_request)| pending_request.purpose).collect()
     }
 
@@ -180,8 +207,10 @@ impl PendingRequests {
         now: Moment,
         outbox: &mut Actions,
     ) {
+        self.back_off(map, now);
+        let runs = self.runs(now);
         for (&pending_id, pending_request) in
-            self.open.iter_mut().filter(|(_, it)| it.send_at <= now)
+            self.open.iter_mut().filter(|(_, it)| runs(it) && it.send_at <= now)
         {
             let request =
                 || Body::MetadataRequest(pending_id, pending_request.metadata_request.clone());
@@ -217,8 +246,15 @@ impl PendingRequests {
         }
     }
 
-    pub(crate) fn next_wake(&self) -> Option<Moment> {
-        self.open.values().map(|pending_request| pending_request.send_at).min()
+    /// The end of a pause waits for the next heartbeat to wake the node.
+    pub(crate) fn next_wake(&self, now: Moment) -> Option<Moment> {
+        let runs = self.runs(now);
+        self.open.values().filter(|it| runs(it)).map(|it| it.send_at).min()
+    }
+
+    fn runs(&self, now: Moment) -> impl Fn(&PendingRequest) -> bool + use<> {
+        let is_pausing = self.is_pausing(now);
+        move |pending_request| !is_pausing || pending_request.is_operators()
     }
 }
 

@@ -17,15 +17,23 @@ use crate::{
         space_reports::SpaceReports,
     },
     outbox::Actions,
+    pacing,
 };
 use quillmark_liveness::Monitor;
 use quillmark_model::{Disk, MapVersion, Moment, NodeId, Versions};
-use quillmark_placement::{Answer, Command, Conditions, Delta, Map, Outcome, Refused};
+use quillmark_placement::{Answer, Command, Conditions, Delta, Location, Map, Outcome, Refused};
 use quillmark_proto::{Done, Op, Reply, Request, refusal::Reason, reply};
-use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+    time::Duration,
+};
 
 /// The least time between rounds that answer metadata requests or edit the map.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// Every node fetches and checks each edit. So after a join, the next ones are gathered for this much longer.
+const JOIN_GATHERING_PER_NODE: Duration = Duration::from_micros(150);
 /// How often an idle member finds out whether it leads, and looks for missing nodes.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stream of metadata requests may keep the rebalancer waiting.
@@ -71,6 +79,21 @@ struct Waiting {
     command: Option<Command>,
     /// What to relay if another member leads, since the reporter may be cut off from that one.
     report: Option<MetadataRequest>,
+    /// The version of this node's incarnation table when the request came.
+    table_version: u64,
+}
+
+impl Waiting {
+    /// The disk that it asks to have let in, and where that is, if it says.
+    fn newcomer(&self) -> Option<(Disk, Option<&Location>)> {
+        match *self.command.as_ref()? {
+            Command::Join { node, ref location, disk, .. } => {
+                Some((Disk { node, id: disk }, Some(location)))
+            }
+            Command::Unfence(disk) => Some((disk, None)),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -102,6 +125,7 @@ enum Step {
 /// What a placement driver works with.
 pub(crate) struct PlannerContext<'a> {
     pub(crate) node: NodeId,
+    pub(crate) stored_table_version: u64,
     pub(crate) map_store: &'a mut MapStore,
     pub(crate) monitor: &'a Monitor,
     pub(crate) outbox: &'a mut Actions,
@@ -167,9 +191,6 @@ impl PlacementDriver {
                 self.versions.insert(from, (versions, context.now));
                 None
             }
-            MetadataRequest::Command(command) if self.is_still_missing(&command, &context) => {
-                return context.answer((from, way), pending_id, Err(Refused::StillMissing(from)));
-            }
             MetadataRequest::Command(command) => Some(command),
         };
         let repeated =
@@ -179,7 +200,8 @@ impl PlacementDriver {
                 known.way = way.to_vec();
             }
         } else if self.waiting.len() < MAX_WAITING {
-            self.waiting.push(Waiting { from, way: way.to_vec(), pending_id, command, report });
+            let (way, table_version) = (way.to_vec(), context.outbox.tables.table_version());
+            self.waiting.push(Waiting { from, way, pending_id, command, report, table_version });
         }
     }
 
@@ -210,25 +232,21 @@ impl PlacementDriver {
         }
     }
 
-    /// Whether a disk asks to come back as it was, although most of its neighbours cannot hear it.
-    /// Letting it in would only interrupt its repair.
-    fn is_still_missing(&mut self, command: &Command, context: &PlannerContext) -> bool {
-        let (disk, location) = match *command {
-            Command::Join { node, ref location, disk, .. } => {
-                (Disk { node, id: disk }, Some(location))
-            }
-            Command::Unfence(disk) => (disk, None),
-            _ => return false,
+    /// Refuses each disk that asks to come back as it was, although most of its neighbours cannot hear
+    /// it. Letting it in would only interrupt its repair.
+    fn refuse_the_missing(&mut self, map: &Map, context: &mut PlannerContext) {
+        let Findings { down, needed, .. } = &self.findings;
+        let is_missing = |(disk, location): (Disk, Option<&Location>)| {
+            down.contains(&disk.node)
+                && !needed.contains(&disk.node)
+                && map.node(disk.node).is_some_and(|it| {
+                    it.disk() == disk.id && location.is_none_or(|at| it.location == *at)
+                })
         };
-        let map = context.map();
-        if self.absences.mentions(disk.node) || self.findings.down.contains(&disk.node) {
-            self.findings = self.absences.judge(&map, context.now);
+        for it in self.waiting.extract_if(.., |it| it.newcomer().is_some_and(is_missing)) {
+            context.answer((it.from, &it.way), it.pending_id, Err(Refused::StillMissing(it.from)));
+            self.next_round = context.now + ROUND_INTERVAL;
         }
-        self.findings.down.contains(&disk.node)
-            && !self.findings.needed.contains(&disk.node)
-            && map.node(disk.node).is_some_and(|it| {
-                it.disk() == disk.id && location.is_none_or(|at| it.location == *at)
-            })
     }
 
     /// Sends every metadata client on to `leader`, and forgets the request in flight.
@@ -242,8 +260,15 @@ impl PlacementDriver {
         }
     }
 
-    pub(crate) fn next_wake(&self) -> Option<Moment> {
-        (!self.is_busy() && !self.waiting.is_empty()).then_some(self.next_round)
+    pub(crate) fn next_wake(&self, stored_table_version: u64) -> Option<Moment> {
+        (!self.is_busy() && !self.answerable(stored_table_version).is_empty())
+            .then_some(self.next_round)
+    }
+
+    /// The requests whose senders' incarnations are stored here. A round leaves those stored on a
+    /// majority of the metadata group, so whichever member later lifts a fence knows of them.
+    fn answerable(&self, stored_table_version: u64) -> &[Waiting] {
+        &self.waiting[..self.waiting.partition_point(|it| it.table_version <= stored_table_version)]
     }
 
     pub(crate) fn note_leap(&mut self, to: MapVersion) {
@@ -276,12 +301,17 @@ impl PlacementDriver {
             return;
         }
         let routine = now >= self.next_routine;
-        if !routine && self.waiting.is_empty() && !(self.leads && now >= self.next_rebalance) {
+        let is_asked = !self.answerable(context.stored_table_version).is_empty();
+        if !(routine || is_asked || self.leads && now >= self.next_rebalance) {
             return;
         }
         let map = context.map();
-        if routine {
+        let is_doubted = |node| self.findings.down.contains(&node) || self.absences.mentions(node);
+        let mut newcomers = self.waiting.iter().filter_map(Waiting::newcomer);
+        if routine || self.leads && newcomers.any(|(disk, _)| is_doubted(disk.node)) {
             self.findings = self.absences.judge(&map, now);
+        }
+        if routine {
             // It waits for a heartbeat to wake the node, which must not slow its pace.
             let next = now + (ROUTINE_INTERVAL - (now - self.next_routine).min(ROUND_INTERVAL));
             self.next_routine = self.absences.gathers_until().unwrap_or(next);
@@ -292,7 +322,9 @@ impl PlacementDriver {
         if self.leads && (!context.map_store.check_sum() || is_unconfirmed) {
             self.read_map(Reading::default(), &mut context);
         } else if self.leads {
-            let metadata_requests = round_size(self.waiting.iter().map(|it| it.command.as_ref()));
+            self.refuse_the_missing(&map, &mut context);
+            let answerable = self.answerable(context.stored_table_version);
+            let metadata_requests = round_size(answerable.iter().map(|it| it.command.as_ref()));
             let work = self.next_work(map, metadata_requests, &mut context);
             self.compute(
                 Step::Plan { version, metadata_requests, is_routine: routine },
@@ -331,11 +363,14 @@ impl PlacementDriver {
         let rebalances = context.now >= self.next_rebalance;
         let batch = &self.waiting[..metadata_requests];
         // A node that joins in this batch may be back, or on a disk that the reports are not about.
-        let joins = batch
-            .iter()
-            .any(|it| matches!(it.command, Some(Command::Join { .. } | Command::Unfence(_))));
-        let findings =
-            self.findings.commands.iter().filter(|_| !joins).map(|it| (it.clone(), None));
+        // Only the fence of another node cannot wait until all that are returning have joined.
+        let joining: BTreeSet<_> =
+            batch.iter().filter_map(Waiting::newcomer).map(|(disk, _)| disk.node).collect();
+        let stands = |finding: &&Command| match finding {
+            Command::Suspect(node) => !joining.contains(node),
+            _ => joining.is_empty(),
+        };
+        let findings = self.findings.commands.iter().filter(stands).map(|it| (it.clone(), None));
         let asked = |it: &Waiting| {
             let command = it.command.as_ref()?;
             Some((command.clone(), attempt_at(command, it.from, it.pending_id)))
@@ -362,7 +397,11 @@ impl PlacementDriver {
                 let results =
                     results.map_or_else(Vec::new, |it| self.verdicts(metadata_requests, it));
                 if edit.is_some() || !results.is_empty() {
-                    self.next_round = context.now + ROUND_INTERVAL;
+                    let has_join =
+                        self.waiting[..results.len()].iter().any(|it| it.newcomer().is_some());
+                    let per_node = if has_join { JOIN_GATHERING_PER_NODE } else { Duration::ZERO };
+                    let gathering = pacing::for_each_node(&context.map(), per_node);
+                    self.next_round = context.now + ROUND_INTERVAL + gathering;
                 } else if !is_routine {
                     return;
                 }

@@ -46,6 +46,8 @@ pub(crate) struct RelayRoutes {
     /// The nodes by which a request has reached the leader, that one last, and when its verdict came.
     proven: Option<(Vec<NodeId>, Moment)>,
     next_search: Moment,
+    /// The last pause of this node's backoff, until the next lot makes up for the ones that it missed.
+    pub(super) paused: Duration,
     next_sweep: Moment,
     sweep_cursor: u64,
     draws: u64,
@@ -58,6 +60,7 @@ impl RelayRoutes {
             way: Vec::new(),
             proven: None,
             next_search: Moment(0),
+            paused: Duration::ZERO,
             next_sweep: Moment(0),
             sweep_cursor: incarnation.0,
             draws: incarnation.0,
@@ -93,7 +96,8 @@ impl RelayRoutes {
             return;
         }
         self.next_search = now + SEARCH_INTERVAL;
-        let lots = (SEARCH_SPACING * map.nodes().len() as u32).div_duration_f32(SEARCH_INTERVAL);
+        let interval = SEARCH_INTERVAL + std::mem::take(&mut self.paused);
+        let lots = (SEARCH_SPACING * map.nodes().len() as u32).div_duration_f32(interval);
         if lots >= 2.0 && !monitor.watches(silent) && self.draw(lots as usize) != 0 {
             return;
         }

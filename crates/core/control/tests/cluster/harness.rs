@@ -26,6 +26,8 @@ pub(crate) const REPAIR_AFTER: Duration = Duration::from_secs(60);
 
 enum Happening {
     Wake,
+    /// A slow thread is ready for its next control message.
+    Read,
     /// Reaches whichever incarnation runs by then.
     Network(Event),
     Local(u64, Event),
@@ -256,7 +258,9 @@ impl Cluster {
 
     fn happen(&mut self, node: NodeId, happening: Happening) {
         let now = self.now;
-        let Host { process: Some(process), disk, sync_time, .. } = self.host(node) else { return };
+        let Host { process: Some(process), disk, sync_time, thread, .. } = self.host(node) else {
+            return;
+        };
         match happening {
             Happening::Wake if process.wake == Some(now) => {
                 process.wake_ups += 1;
@@ -264,6 +268,24 @@ impl Cluster {
                 self.give(node, Event::Disk(DiskReport { recent_sync, ..Default::default() }));
                 self.give(node, Event::Space(Space { free_bytes: 1 << 50, ..Space::default() }));
                 self.give(node, Event::Tick);
+            }
+            Happening::Network(event @ Event::ControlMessage { .. }) => {
+                thread.work.messages_received += 1;
+                if thread.message_time.is_zero() {
+                    return self.give(node, event);
+                }
+                thread.mail.extend(thread.backlog.sort(event, &process.control_plane));
+                if !thread.is_busy {
+                    self.happen(node, Happening::Read);
+                }
+            }
+            Happening::Read => {
+                let event = thread.mail.pop_front().or_else(|| thread.backlog.pop());
+                thread.is_busy = event.is_some();
+                if let (Some(event), time) = (event, thread.message_time) {
+                    self.give(node, event);
+                    self.schedule(time, node, Happening::Read);
+                }
             }
             Happening::Network(event) => self.give(node, event),
             Happening::Local(incarnation, event) if incarnation == process.incarnation => {
@@ -301,6 +323,7 @@ impl Cluster {
 
     fn perform(&mut self, node: NodeId, action: Action) {
         let host = self.hosts.get_mut(&node).unwrap();
+        host.thread.work.count(&action);
         let (process, sync_time) =
             (host.process.as_mut().expect("no action follows the last"), host.sync_time);
         let incarnation = process.incarnation;

@@ -1,5 +1,6 @@
 //! One simulated machine.
 
+use crate::thread::Thread;
 use bytes::Bytes;
 use quillmark_config::ClusterFile;
 use quillmark_control::{ControlPlane, Event, RemovalAck, StopReason, View};
@@ -26,6 +27,7 @@ pub(crate) struct Host {
     /// What each of its replicas would set.
     pub(crate) peer_position: PeerLogPosition,
     pub(crate) process: Option<Process>,
+    pub(crate) thread: Thread,
     pub(crate) stopped: Option<StopReason>,
 }
 
@@ -58,6 +60,7 @@ impl Host {
             versions: Versions::BUILD,
             peer_position: PeerLogPosition::default(),
             process: None,
+            thread: Thread::default(),
             stopped: None,
         }
     }

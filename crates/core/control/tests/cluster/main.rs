@@ -14,4 +14,6 @@ mod peer_positions;
 mod placement_driver;
 mod removals;
 mod scale;
+mod thread;
 mod upgrades;
+mod zones;

@@ -120,14 +120,15 @@ fn a_new_cluster_has_the_newest_version_that_all_its_nodes_can_run() {
 #[test]
 fn an_upgraded_cluster_is_as_quiet_as_before() {
     let mut cluster = Cluster::bootstrapped(3);
-    let requests_in_a_minute = |cluster: &mut Cluster| {
+    let requests_in_ten_minutes = |cluster: &mut Cluster| {
         let before = cluster.metadata_requests;
-        cluster.run_for(60 * SECOND);
+        cluster.run_for(600 * SECOND);
         cluster.metadata_requests - before
     };
-    let usual = requests_in_a_minute(&mut cluster);
+    let usual = requests_in_ten_minutes(&mut cluster);
     cluster.install(1..=3, NEW);
     cluster.upgrade(NEW.newest).unwrap();
     cluster.settle();
-    assert!(requests_in_a_minute(&mut cluster) <= usual + 3);
+    // Either span may hold one round more or less of each member.
+    assert!(requests_in_ten_minutes(&mut cluster) <= usual + 6);
 }

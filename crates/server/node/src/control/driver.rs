@@ -13,7 +13,7 @@ use crate::{
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use quillmark_control::{
-    BackpressureGauge, CommandError, Committed, ControlPlane, DiskReport, Event, Redials,
+    Backlog, BackpressureGauge, CommandError, Committed, ControlPlane, DiskReport, Event, Redials,
     RemovalAck, StopReason, StoreReport, View,
 };
 use quillmark_model::{Backpressure, Data, GroupId, NodeId, Versions};
@@ -31,6 +31,7 @@ pub(crate) struct Driver {
     node: Arc<Node>,
     store: Arc<Store>,
     control_plane: ControlPlane,
+    backlog: Backlog,
     answers: FxHashMap<u64, Answer>,
     commands: u64,
     throttle: BackgroundThrottle,
@@ -51,6 +52,7 @@ impl Driver {
             node,
             store,
             control_plane,
+            backlog: Backlog::default(),
             answers: FxHashMap::default(),
             commands: 0,
             redials: Redials::default(),
@@ -70,7 +72,13 @@ impl Driver {
                 }
             }
             let wake = node.clock.instant(self.control_plane.next_wake());
-            if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
+            let is_idle = mailbox.0.is_empty() && Instant::now() < wake;
+            if let Some(event) = is_idle.then(|| self.backlog.pop()).flatten() {
+                self.handle(event);
+                if Instant::now() >= wake {
+                    self.tick(mailbox);
+                }
+            } else if await_mail(&mailbox.0, wake, |mail| self.open(mail)) {
                 self.tick(mailbox);
             }
         }
@@ -82,7 +90,9 @@ impl Driver {
                 if let Event::ControlMessage { bytes, .. } = &event {
                     self.node.control.release_message(bytes);
                 }
-                self.handle(event);
+                if let Some(event) = self.backlog.sort(event, &self.control_plane) {
+                    self.handle(event);
+                }
             }
             Mail::Command(command, answer) => {
                 self.commands += 1;
@@ -97,6 +107,8 @@ impl Driver {
         for mail in mailbox.0.try_iter().take(mailbox.0.len()) {
             self.open(mail);
         }
+        // Even a node that is never idle must get on with these.
+        self.backlog.pop().into_iter().for_each(|event| self.handle(event));
         self.node.client_ports.take_events().for_each(|event| self.handle(event));
         let headroom_bytes = self.node.state.headroom_bytes();
         let backpressure = self.gauge_store();
