@@ -34,7 +34,8 @@ const MOST_BEHIND: usize = 1024;
 const POLL: Duration = Duration::from_millis(100);
 /// A debit that escrow does not cover waits this long for deposits, or for three commits, before the standing prepares are ended for it.
 const DEPOSITS_PATIENCE: Duration = Duration::from_millis(15);
-/// Each try at a write is an entry. So it rests for this part of the time that it has waited.
+/// Each try at a write is an entry. So it rests for this part of the time that it has waited. A read
+/// does so only once it has waited for long.
 const REST_DIVISOR: u32 = 8;
 
 pub(super) struct Latch<T> {
@@ -150,11 +151,9 @@ impl<T> Latch<T> {
         }
         let waited = now - *waiter.since.get_or_insert(now);
         let latest = until.min(now + POLL);
-        self.held.push(HeldWaiter {
-            waiter,
-            soonest: latest.min(now + waited / REST_DIVISOR),
-            latest,
-        });
+        let is_cheap = !waiter.request.writes() && waited < BRIEFLY;
+        let rest = if is_cheap { Duration::ZERO } else { waited / REST_DIVISOR };
+        self.held.push(HeldWaiter { waiter, soonest: latest.min(now + rest), latest });
     }
 
     /// Notes that a request which was held, or a reader's, has been answered.

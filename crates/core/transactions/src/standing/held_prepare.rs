@@ -10,6 +10,10 @@ use std::collections::VecDeque;
 pub(super) const LARGEST_CREDIT: i64 = CREDIT_LIMIT / 4;
 /// Payments wait while it owes this much, which bounds the wait for its end.
 const MOST_OWED_BYTES: usize = 1 << 20;
+/// Further statements share the last of so many times.
+const MOST_AWAITED: usize = 16;
+/// A statement waits for the latest time that any holder has told it, which is a little later than this one's.
+const MARGIN_NANOS: u64 = 500_000;
 
 pub(super) struct HeldPrepare {
     pub(super) id: PrepareId,
@@ -36,8 +40,8 @@ pub(super) struct HeldPrepare {
     pub(super) last_pause: u64,
     /// Its mark, until the group has passed that.
     pub(super) mark: Option<Mark>,
-    /// A request waits for its deposits to pass this time.
-    pub(super) awaited_through: u64,
+    /// Statements wait for its deposits to pass these times, which ascend.
+    pub(super) awaited: VecDeque<u64>,
     pub(super) owed: Owed,
     /// How many payments have been begun in this period.
     pub(super) uses: u32,
@@ -92,7 +96,7 @@ impl HeldPrepare {
             pause: None,
             last_pause: 0,
             mark: None,
-            awaited_through: 0,
+            awaited: VecDeque::new(),
             owed: Owed::default(),
             uses: 0,
             due: Some(now),
@@ -133,12 +137,12 @@ impl HeldPrepare {
         self.under_way.push_back((born, false));
     }
 
-    /// Its credit, if it has one, must be owed by now. Returns whether the prepare can now end.
+    /// Its credit, if it has one, must be owed by now. Returns whether a deposit is now due.
     pub(super) fn end_payment(&mut self, born: u64) -> bool {
         let place = self.under_way.partition_point(|it| it.0 < born);
         self.under_way[place].1 = true;
         while self.under_way.pop_front_if(|it| it.1).is_some() {}
-        self.is_drained()
+        self.is_drained() || self.due.is_some() && self.has_awaited_deposit()
     }
 
     /// Must go with [`HeldPrepare::end_payment`], if that payment was proposed. Returns whether a
@@ -148,9 +152,24 @@ impl HeldPrepare {
         self.proposed == 0 && self.pause.is_some()
     }
 
-    /// Whether some request waits for its next deposit.
-    pub(super) fn is_awaited(&self) -> bool {
-        self.mark.is_some() || self.through < self.awaited_through
+    /// Notes that a statement has been told this `time`.
+    pub(super) fn expect(&mut self, time: u64) {
+        self.awaited.truncate(MOST_AWAITED - 1);
+        self.awaited.push_back(time);
+    }
+
+    /// Whether a deposit would now pass the time of some statement.
+    pub(super) fn has_awaited_deposit(&self) -> bool {
+        let is_passed = |&time: &u64| {
+            self.oldest_payment().is_none_or(|it| it > time.saturating_add(MARGIN_NANOS))
+        };
+        self.phase == Phase::Open && self.awaited.front().is_some_and(is_passed)
+    }
+
+    /// Whether a statement waits for payments that are still under way. Only one deposit is sent at a time,
+    /// so one that left now would only delay the one that it needs.
+    pub(super) fn is_too_early(&self) -> bool {
+        self.phase == Phase::Open && !self.awaited.is_empty() && !self.has_awaited_deposit()
     }
 
     pub(super) fn is_drained(&self) -> bool {
@@ -202,6 +221,7 @@ impl HeldPrepare {
     pub(super) fn hear(&mut self, terms: Terms, now: Moment) {
         (self.through, self.expiry, self.answered_at) = (terms.through, terms.expiry, now);
         self.mark.take_if(|it| it.time <= terms.through);
+        while self.awaited.pop_front_if(|it| *it <= terms.through).is_some() {}
         self.owed.forget_through(terms.through);
         if let Some(payers) = self.offered_payers.take().filter(|_| !terms.is_sealed) {
             self.payers = payers;

@@ -31,9 +31,7 @@ impl<T> Holder<T> {
         match (state.prepares.get_mut(&id), pause) {
             (held, None) => {
                 let time = (context.next_time)();
-                if let Some(held) = held {
-                    (held.awaited_through, held.due) = (time, held.due.map(|_| context.now));
-                }
+                held.into_iter().for_each(|it| it.expect(time));
                 output.answers.push((asker, Answer::Ended.at(time)));
             }
             (Some(held), Some(name)) if name != held.last_pause => {

@@ -110,7 +110,8 @@ impl<T> State<T> {
         match Answer::of(reply) {
             Some(Answer::Standing(terms, demand)) if terms.through >= held.through => {
                 held.hear(terms, context.now);
-                let is_wanted = demand == Demand::Hurry || held.is_awaited();
+                let is_wanted =
+                    demand == Demand::Hurry && !held.is_too_early() || held.mark.is_some();
                 let is_urgent = is_wanted || held.is_behind || held.is_drained();
                 held.due =
                     Some(if is_urgent { context.now } else { self.policy.next_deposit(context) });
@@ -124,7 +125,10 @@ impl<T> State<T> {
                 self.retire(id, false, context);
                 self.forget(id, output);
             }
-            None => held.due = Some(context.now + RETRY_AFTER),
+            None => {
+                held.awaited.clear();
+                held.due = Some(context.now + RETRY_AFTER);
+            }
         }
     }
 
@@ -186,9 +190,10 @@ impl<T> State<T> {
         let State { prepares, payers, upkeep, .. } = self;
         for held in prepares.values_mut() {
             // A request may be waiting for the last deposit, so that goes as soon as it can.
-            let is_last = held.due.is_some() && held.is_drained() && !held.has_sent_last;
+            let is_last = held.is_drained() && !held.has_sent_last;
+            let is_due = |at| at <= context.now || is_last || held.has_awaited_deposit();
             // A span must not pass the mark before that is known.
-            if held.pause.is_some() || !is_last && held.due.is_none_or(|at| at > context.now) {
+            if held.pause.is_some() || !held.due.is_some_and(is_due) {
                 continue;
             }
             let (id, time) = (held.id, (context.next_time)());

@@ -181,7 +181,12 @@ impl<T> StatementTask<T> {
             self.through = time.max(holders_time);
         }
         if self.statement.after.max(self.through) > time {
-            return self.await_entry();
+            if self.statement.after > time || self.holders_time.is_none_or(|it| it < self.through) {
+                return self.await_entry();
+            }
+            // It must wait for deposits anyway. The entry matters only if the prepares have just ended.
+            let token = Token { owner: turn.new_owner(), part: 0 };
+            self.submit(self.entry(), token, turn);
         }
         self.awaited = Awaited::Answer;
         TaskState::Asking(self.asking_for_all())
@@ -192,11 +197,15 @@ impl<T> StatementTask<T> {
         TaskState::Asking(self.asking_for(Statement { through: time, ..<_>::default() }))
     }
 
-    /// Any entry brings the group's time up to the leader's.
     fn await_entry(&mut self) -> TaskState {
-        let ops = request_for(&Step::Forget(Vec::new())).ops;
         self.awaited = Awaited::Entry;
-        TaskState::Asking(Request { ops, request_id: <_>::default(), ..self.request.clone() })
+        TaskState::Asking(self.entry())
+    }
+
+    /// Any entry brings the group's time up to the leader's.
+    fn entry(&self) -> Request {
+        let ops = request_for(&Step::Forget(Vec::new())).ops;
+        Request { ops, request_id: <_>::default(), ..self.request.clone() }
     }
 
     fn asking_for_all(&self) -> Request {

@@ -13,7 +13,7 @@ use crate::{
     world::Packet,
 };
 use quillmark_ledger::{CREDIT_LIMIT, STANDING_TERM_NANOS, Step};
-use quillmark_model::{GroupId, NodeId};
+use quillmark_model::{Body, GroupId, NodeId};
 use quillmark_proto::{Op, Statement, aborted::Reason, op::Kind, reply::Outcome};
 use quillmark_runtime::Payments;
 use quillmark_transactions::standing::Policy;
@@ -272,6 +272,33 @@ fn a_statement_covers_an_answered_payment_whose_time_its_group_has_not_heard_of(
     simulation.release(deposits);
     simulation.outcome_within(100 * MILLISECOND, number);
     simulation.release(heartbeats);
+    simulation.demand_balanced_books();
+}
+
+#[test]
+fn a_statement_gets_its_deposit_as_soon_as_the_payments_before_it_have_ended_and_no_sooner() {
+    let mut simulation = sale(|it| it.interval = Duration::from_millis(80));
+    let (_, [payer, _]) = simulation.far_payers();
+    simulation.open_prepares(&[payer]);
+    let first = simulation.capture(is_deposit);
+    simulation.await_state("a deposit is due", |it| {
+        it.payments.calls.values().any(|call| Step::is_deposit(&call.step))
+    });
+    simulation.release(first);
+    simulation.run_for(10 * MILLISECOND);
+    let appends = simulation.capture(move |packet| {
+        matches!(packet, Packet::Message(_, it) if it.group == payer && matches!(it.body, Body::Append { .. }))
+    });
+    simulation.ask(transfer(payer, 0, 7, None));
+    simulation.run_for(2 * MILLISECOND);
+    let deposits = |it: &mut Simulation| it.check_books().get("standing: deposits");
+    let before = deposits(&mut simulation);
+    let statement = Statement { limit: 5, ..Statement::default() };
+    let number = simulation.ask(on(0, Kind::Statement(statement).into()));
+    simulation.run_for(20 * MILLISECOND);
+    assert_eq!(deposits(&mut simulation), before);
+    simulation.release(appends);
+    simulation.outcome_within(20 * MILLISECOND, number);
     simulation.demand_balanced_books();
 }
 
