@@ -35,4 +35,6 @@ The rows include pages that were postponed and asked about again. Collections fe
 
 **The first try gained nothing.** It began the span only for copies that were loaded from the store. In a young cluster most groups have no stored copy yet, and are rebuilt from the log.
 
+**The second failed seed 800000013,** which the payments' own seeds did not cover. It told the applier of the log's end by sending the head again, and so undid the simulator's substitute for that head. A task of its own now tells it.
+
 A sweep that follows the loss of two nodes, with no restart, gains nothing from this.

@@ -195,6 +195,8 @@ Older entries name files and flags as they were then, and `inf` in a table means
 321. [Two waits in the clients](321-clients-and-the-future.md). A statement of the future fails at once, and TypeScript has a wide window.
 400. [Remembering the span in which a group was idle](400-idle-spans.md). A sweep passes over groups that have changed only since the restart.
 401. [Telling a surge from the usual payments](401-telling-a-surge-apart.md). The payees and connections that build a queue go last.
+402. [What bounds the peak of payments](402-peak-of-payments.md). No thread saturates, and cheaper decoding saved 7% of the core's instructions.
+403. [Statements of a busy account](403-statements-of-a-busy-account.md). The deposit leaves when it can cover the statement.
 231. [Payments that can be found](231-finding-payments.md). History's preimages are the index, and only the first account lists the legs.
 232. [Sums and listings by a survey](232-surveys.md). The nodes read copies while they are written, and each head's sums validate that.
 233. [Restoring to a point in time](233-point-in-time-restore.md). The command rebuilds the accounts that differ, and runs an ordinary restore.

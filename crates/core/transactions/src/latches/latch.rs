@@ -34,7 +34,7 @@ const MOST_BEHIND: usize = 1024;
 const POLL: Duration = Duration::from_millis(100);
 /// A debit that escrow does not cover waits this long for deposits, or for three commits, before the standing prepares are ended for it.
 const DEPOSITS_PATIENCE: Duration = Duration::from_millis(15);
-/// Each try at a write is an entry. So it rests for this part of the time that it has waited. A read
+/// Each try at a write is an entry. So it rests for this part of the time that it has waited. A statement
 /// does so only once it has waited for long.
 const REST_DIVISOR: u32 = 8;
 
@@ -151,8 +151,9 @@ impl<T> Latch<T> {
         }
         let waited = now - *waiter.since.get_or_insert(now);
         let latest = until.min(now + POLL);
-        let is_cheap = !waiter.request.writes() && waited < BRIEFLY;
-        let rest = if is_cheap { Duration::ZERO } else { waited / REST_DIVISOR };
+        let is_statement = waiter.accounts.is_empty() && !waiter.request.writes();
+        let rest =
+            if is_statement && waited < BRIEFLY { Duration::ZERO } else { waited / REST_DIVISOR };
         self.held.push(HeldWaiter { waiter, soonest: latest.min(now + rest), latest });
     }
 
