@@ -17,6 +17,7 @@ use quillmark_proto::{
     ReadMembershipReply, ReadMembershipRequest, ReadRecordsRequest, Records, Request,
     ReviveRequest, Survivors,
 };
+use quillmark_replica::Budget;
 use quillmark_time::Purpose;
 use std::{sync::Arc, time::Duration};
 use tonic::Status;
@@ -26,8 +27,12 @@ pub(crate) struct NodeBackend(pub(crate) Arc<Node>);
 impl Backend for NodeBackend {
     fn submit(&self, batch: impl Iterator<Item = Admitted>) {
         self.note_call();
+        let is_bulk_waiting = self.0.budget.is_bulk_waiting(self.0.clock.now());
         // The ticket keeps the tag, so it need not take room in the log.
-        let untagged = |Admitted { group, request, ticket }| {
+        let untagged = |Admitted { group, request, mut ticket }| {
+            if is_bulk_waiting {
+                ticket.note_bulk_waiting(Budget::MIN_BULK_BYTES);
+            }
             (group, Request { tag: 0, ..request }, Waiter::Client(ticket))
         };
         let screened = batch.filter_map(|it| beginning::statements::screen(&self.0, it));

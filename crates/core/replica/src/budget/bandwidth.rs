@@ -26,6 +26,8 @@ pub(super) struct Bandwidth {
 }
 
 impl Budget {
+    /// A write of this size that adds data waits for the pace of large writes.
+    pub const MIN_BULK_BYTES: usize = 2 << 10;
     /// Slots this recent can still be booked, so that late timers do not lower the rate.
     const SLACK_MICROS: u64 = 2_000;
     /// Only a group that has had to wait books this much at once.

@@ -110,7 +110,7 @@ pub(crate) struct Legs {
 pub(crate) struct Grant {
     connection: u64,
     pub(crate) group: u64,
-    charge: u32,
+    pub(crate) charge: u32,
     generation: u32,
     pub(crate) hot: bool,
     /// Whether none of its groups is hot.

@@ -9,6 +9,8 @@ use std::time::Instant;
 pub(crate) struct Answer {
     pub(crate) reply: Reply,
     pub(crate) hot: bool,
+    /// Whether it is a large write that had to wait for its pace.
+    pub(crate) is_paced: bool,
     /// Whether its request may have changed anything.
     pub(crate) writes: bool,
     pub(crate) window: Option<GroupWindow>,
@@ -28,6 +30,7 @@ impl Answer {
         Answer {
             reply,
             hot: true,
+            is_paced: false,
             writes: false,
             window,
             times: None,
@@ -39,8 +42,9 @@ impl Answer {
     /// Call this as the reply is handed to its connection, for `count` that took as long.
     pub(crate) fn depart(&self, count: u64, telemetry: &Telemetry, now: Instant) {
         if let Some((arrived, answered)) = self.times {
-            telemetry.record_many(Stage::Reply, self.hot, now - answered, count);
-            telemetry.record_many(Stage::Total, self.hot, now - arrived, count);
+            let hot = self.hot || self.is_paced;
+            telemetry.record_many(Stage::Reply, hot, now - answered, count);
+            telemetry.record_many(Stage::Total, hot, now - arrived, count);
         }
         if let Some(arrived) = self.payment_arrived {
             telemetry.record_many(Stage::Payment, self.hot, now - arrived, count);

@@ -52,7 +52,8 @@ pub(super) fn encode(batch: &[Queued]) -> Bytes {
 
 /// Notes how long they took. Those that came together were mostly answered together.
 pub(super) fn depart(batch: &mut [Queued], telemetry: &Telemetry, now: std::time::Instant) {
-    let kind = |it: &Queued| (it.answer.hot, it.answer.times, it.answer.payment_arrived);
+    let kind =
+        |Queued { answer: it, .. }: &Queued| (it.hot, it.is_paced, it.times, it.payment_arrived);
     for alike in batch.chunk_by(|one, other| kind(one) == kind(other)) {
         alike[0].answer.depart(alike.len() as u64, telemetry, now);
     }

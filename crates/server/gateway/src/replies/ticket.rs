@@ -29,6 +29,8 @@ pub(crate) struct Open {
     pub(crate) writes: bool,
     /// See [`Ticket::leave_untimed`].
     pub(crate) is_timed: bool,
+    /// See [`Ticket::note_bulk_waiting`].
+    pub(crate) is_paced: bool,
     pub(crate) trace: Trace,
 }
 
@@ -93,6 +95,14 @@ impl Ticket {
         self.0.iter_mut().for_each(|open| open.is_timed = false);
     }
 
+    /// Notes that the node's writes of `bytes` or more are waiting for their pace. If this is one, the
+    /// histograms count it as hot, or the background throttle would take its wait for harm to quiet requests.
+    pub fn note_bulk_waiting(&mut self, bytes: usize) {
+        if let Some(open) = &mut self.0 {
+            open.is_paced = open.writes && open.grant.charge as usize >= bytes;
+        }
+    }
+
     /// The request's times, for the flight recorder.
     pub fn trace(&mut self) -> &mut Trace {
         &mut self.0.as_mut().expect("a ticket is open until it is consumed").trace
@@ -155,7 +165,7 @@ impl Closing {
 
 impl Open {
     fn close(self, reply: Reply, now: Instant) -> Closing {
-        let Open { grant, destination, tag, writes, is_timed, mut trace } = self;
+        let Open { grant, destination, tag, writes, is_timed, is_paced, mut trace } = self;
         let reason = reply.refusal().map(Refusal::reason);
         let turned_away = matches!(reason, Some(Reason::NotLeader | Reason::Busy));
         let arrived = (!turned_away).then_some(trace.arrived());
@@ -164,7 +174,8 @@ impl Open {
         trace.note_answer(now);
         let (hot, trace) = (grant.hot, Some(trace));
         let reply = Reply { tag, ..reply };
-        let answer = Answer { reply, hot, writes, window: None, times, payment_arrived, trace };
+        let answer =
+            Answer { reply, hot, is_paced, writes, window: None, times, payment_arrived, trace };
         Closing { grant: Some(grant), destination, answer }
     }
 }

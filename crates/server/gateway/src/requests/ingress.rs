@@ -189,8 +189,15 @@ impl<B: Backend> LedgerService<B> {
         batch.extend(requests.into_iter().map(|(grant, request)| {
             let (group, tag, writes) = (grant.group, request.tag, request.writes());
             let trace = Trace::new(&request, (group, groups), grant.hot, arrival);
-            let open =
-                Open { grant, destination: destination(), tag, writes, is_timed: true, trace };
+            let open = Open {
+                grant,
+                destination: destination(),
+                tag,
+                writes,
+                is_timed: true,
+                is_paced: false,
+                trace,
+            };
             Admitted { group, request, ticket: Ticket::new(open) }
         }));
         let Some(first) = batch.first() else { return };

@@ -155,6 +155,28 @@ async fn payments_are_timed_and_counted_by_their_outcomes_though_they_are_not_in
 }
 
 #[tokio::test]
+async fn a_large_write_that_waits_for_its_pace_is_not_timed_as_a_quiet_request() {
+    use quillmark_proto::{Op, Request};
+    let mut port = Port::open().await;
+    let mut pipeline = port.pipeline().await;
+    for (tag, (bytes, is_waiting)) in (0..).zip([(3_000, true), (3_000, false), (100, true)]) {
+        let ops = vec![Op::put("key", vec![0; bytes])];
+        pipeline.send([Request { ops, ..write(tag, "account") }]);
+        let mut ticket = port.take().await.1;
+        if is_waiting {
+            ticket.note_bulk_waiting(2 << 10);
+        }
+        ticket.reply(done());
+        pipeline.verdict().await;
+    }
+    let metrics = get(&port, "/metrics").await.1;
+    for (class, count) in [("quiet", 2), ("hot", 1)] {
+        let line = format!(r#"stage_wait_seconds_count{{stage="total",class="{class}"}} {count}"#);
+        assert!(metrics.contains(&format!("quillmark_{line}\n")), "{line} is not in {metrics}");
+    }
+}
+
+#[tokio::test]
 async fn reflection_lists_the_services() {
     use reflection::{
         server_reflection_client::ServerReflectionClient, server_reflection_request::MessageRequest,

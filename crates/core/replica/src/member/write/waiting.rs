@@ -11,8 +11,6 @@ const REQUEST_OVERHEAD_BYTES: usize = 64;
 const SCAN_OVERHEAD_BYTES: usize = 1 << 10;
 /// What each group may hold beyond the node's budget, if it holds nothing else.
 const MAX_SMALL_BYTES: usize = 512;
-/// A write this large waits for a slot, so that the store is given no more than it can compact.
-const MIN_BULK_BYTES: usize = 2 << 10;
 
 pub(crate) struct Waiting<T> {
     pub(crate) request: Request,
@@ -93,6 +91,6 @@ impl<T> Waiting<T> {
     }
 
     pub(crate) fn is_bulk(&self) -> bool {
-        self.known_bytes() >= MIN_BULK_BYTES && self.adds_data()
+        self.known_bytes() >= crate::Budget::MIN_BULK_BYTES && self.adds_data()
     }
 }
