@@ -32,7 +32,12 @@ pub struct View {
     /// For each neighbour, the version that admitted its current disk, and the presence of the replicas since.
     /// A write asks for that dozens of times.
     presences: FxHashMap<NodeId, (MapVersion, Option<Presence>)>,
+    /// A direct-mapped cache of those, by the low bits of a node's id.
+    cached_presences: [Option<(NodeId, MapVersion, Option<Presence>)>; CACHED_PRESENCES],
 }
+
+/// Over twice the neighbours that a node usually has.
+const CACHED_PRESENCES: usize = 32;
 
 /// Everything that a view is made from.
 #[derive(Debug)]
@@ -105,6 +110,7 @@ impl View {
             unwilling,
             zone_mates,
             presences: FxHashMap::default(),
+            cached_presences: [None; CACHED_PRESENCES],
         };
         let presences =
             view.facts.liveness_snapshot.iter().filter_map(|&PeerStatus { node, .. }| {
@@ -112,7 +118,18 @@ impl View {
                 Some((node, (record.since(), view.presence_on(Disk { node, id: record.disk() }))))
             });
         view.presences = presences.collect();
+        for (&node, &(since, presence)) in &view.presences {
+            view.cached_presences[node as usize % CACHED_PRESENCES] = Some((node, since, presence));
+        }
         view
+    }
+
+    #[inline(never)]
+    fn uncached_presence(&self, replica: ReplicaId) -> Option<Presence> {
+        match self.presences.get(&replica.node()) {
+            Some(&(since, presence)) if since <= replica.version() => presence,
+            _ => self.presence_on_any_disk(replica),
+        }
     }
 
     #[cold]
@@ -368,9 +385,13 @@ impl World for View {
 
     #[inline]
     fn presence(&self, replica: ReplicaId) -> Option<Presence> {
-        match self.presences.get(&replica.node()) {
-            Some(&(since, presence)) if since <= replica.version() => presence,
-            _ => self.presence_on_any_disk(replica),
+        match self.cached_presences[replica.node() as usize % CACHED_PRESENCES] {
+            Some((node, since, presence))
+                if node == replica.node() && since <= replica.version() =>
+            {
+                presence
+            }
+            _ => self.uncached_presence(replica),
         }
     }
 
