@@ -221,6 +221,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 260. [Late credits after a revival](260-late-credits.md). A revived group has the missing credits made for the payments that only it has committed.
 340. [Probing at short delays](340-probing-at-short-delays.md). A node that is only a little slow no longer refuses a load that it could carry.
 390. [Admission on a starved node](390-admission-on-a-starved-node.md). Answers pay for exemptions, and a gap between answers is no spare room.
+391. [A flat profile](391-a-flat-profile.md). A calm write pays for rounds and syncs, and three small changes are all that a further search gained.
 350. [Whole transactions after a forced recovery](350-whole-after-a-forced-recovery.md). Late legs of any kind, and an audit that completes or reverses the rest.
 351. [Assertions in the ledger](351-assertions.md). Which invariants end the process, and which only put a copy out of service.
 
