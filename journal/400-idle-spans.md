@@ -32,6 +32,7 @@ These are single runs of `payments-restart-all` with longer windows, at a tenth 
 | Seconds from the first page to the last | 7 | 5 |
 
 The rows include pages that were postponed and asked about again. Collections fell to an eighth. In both runs all payments were served from about 10 s after the start, which on that machine was the time that loading and elections took.
+A run at full scale was void, since the host took up to 46% of the time.
 
 **The first try gained nothing.** It began the span only for copies that were loaded from the store. In a young cluster most groups have no stored copy yet, and are rebuilt from the log.
 

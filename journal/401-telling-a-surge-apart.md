@@ -34,4 +34,14 @@ Three nodes took 2,000 quiet writes, 2,500 ordinary payments and a sale of 30,00
 A further run counted one gateway's verdicts. It refused 2.3% of the ordinary payments that reached it, mostly those to the sale's merchant, and served 69%. The client held back the rest, because that starved machine took 200 ms for each.
 In the first run at a seventh of the market's scale no ordinary payment was refused, before or after. Their rate there was too low to meet the client's least limit.
 
+**The whole market has not confirmed it.** One run of each build lacked the compiler's profile, and so was short of cores even before the sale. Both had a wave of moves.
+
+| In the sale | Taken by the host, % | Ordinary payments served, % | Their median, ms | The sale's, a second | Quiet p99, ms |
+|---|---|---|---|---|---|
+| Before | 3.9 | 71 | 299 | 5,560 | 96 |
+| After | 8.2 | 59 | 352 | 4,380 | 95 |
+
+Those nodes carried less than the least pace, so nothing made the sale queue behind the others, and clients held back both for their delay. That is inferred from the rates.
+A cure would let the surge's pace fall further. It needs each payee's usual rate, since in a stall the usual payments to a few merchants look like a surge too.
+
 **It cannot help where one client carries both.** That client's own limit for a node holds back all its calls alike.

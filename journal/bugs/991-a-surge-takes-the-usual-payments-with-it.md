@@ -1,6 +1,6 @@
 # 991. A surge of payments has the usual payments refused too
 
-**Status:** fixed. The tests are `a_surge_of_payments_is_refused_and_the_others_are_not` and `a_usual_payment_overtakes_a_surge_that_is_paced`.
+**Status:** partly fixed. Nodes that are short of cores still serve only part of the usual payments. The tests are `a_surge_of_payments_is_refused_and_the_others_are_not` and `a_usual_payment_overtakes_a_surge_that_is_paced`.
 
 **Found by:** `bench market`, whose sale had 26% of the ordinary payments refused.
 
