@@ -220,6 +220,7 @@ Older entries name files and flags as they were then, and `inf` in a table means
 359. [Standard words in storage and transactions](359-standard-words-in-storage-and-transactions.md). The old and new names in storage, time, transactions, the feed and backups.
 260. [Late credits after a revival](260-late-credits.md). A revived group has the missing credits made for the payments that only it has committed.
 340. [Probing at short delays](340-probing-at-short-delays.md). A node that is only a little slow no longer refuses a load that it could carry.
+380. [The wave on full groups](380-the-wave-on-full-groups.md). Freed pages, reads without a permit, and a cold read that got writes refused. The shared disk is what is left.
 390. [Admission on a starved node](390-admission-on-a-starved-node.md). Answers pay for exemptions, and a gap between answers is no spare room.
 391. [A flat profile](391-a-flat-profile.md). A calm write pays for rounds and syncs, and three small changes are all that a further search gained.
 350. [Whole transactions after a forced recovery](350-whole-after-a-forced-recovery.md). Late legs of any kind, and an audit that completes or reverses the rest.

@@ -591,7 +591,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 950 | [`audit --repair` made a credit twice if its page of history was lost](950-repair-trusts-damaged-history.md) | fixed | `a_leg_of_which_only_the_history_is_lost_is_neither_made_again_nor_taken_for_undone` | Such groups, and restored history, are left to the operator |
 | 951 | [`audit --repair` could reverse a late leg in a restored cluster](951-restored-late-leg-is-reversed.md) | fixed | `a_late_leg_is_not_reversed_after_a_restore_though_ledger_time_is_ahead_of_the_clocks` | As for 950 |
 | 945 | [Tests that demand no handover overlooked a node that began to limp](945-tests-overlook-a-limping-node.md) | fixed, in the tests | `nodes_that_stall_together_do_not_put_out_the_one_that_runs` | None |
-| 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | open | None | |
+| 881 | [On a node that is short of memory, a wave of moves evicts the filters, and most quiet writes are refused](881-a-wave-evicts-the-filters.md) | fixed, but not run again on separate machines | `filters_keep_their_loan_until_the_size_is_critical` | A small node runs nearer to `--memory`, and its filters are weaker |
 | 882 | [Among 1,000 nodes, a returning zone can overload the metadata group for minutes](882-a-zone-of-a-thousand-returns-slowly.md) | fixed in virtual time | `slow_members_keep_hearing_each_other_and_let_the_zone_in` | Format; after a long outage of the metadata group, 1,000 nodes come back over 12 s |
 | 955 | [A new node with an old map started the cluster clock from the survivor's wrong clock](955-old-map-trusts-the-survivors-clock.md) | fixed | `a_sole_survivor_that_has_restarted_serves_reads_and_takes_the_time_from_its_replacements` | Ledger time stands still on a sole survivor that has restarted |
 | 956 | [The simulator delivers spooled entries without waiting for room](956-simulator-does-not-pace-spooled-entries.md) | fixed, in the simulator | `a_follower_with_little_room_for_applying_takes_a_long_transfer_of_spooled_entries` | None |
@@ -604,3 +604,6 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 991 | [A surge of payments has the usual payments refused too](991-a-surge-takes-the-usual-payments-with-it.md) | partly fixed | `a_surge_of_payments_is_refused_and_the_others_are_not` | None |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |
 | 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck. A later search found no way to lose a repair. | `a_repair_ends_though_a_node_that_it_asks_falls_silent` and its neighbour; seed 727037576 showed it once, on an overloaded machine | None |
+| 980 | [Near its memory limit, a node paid page faults and interrupts for every large buffer](980-freed-pages-in-a-wave.md) | fixed | `freed_pages_are_reused_near_the_limit_and_go_back_at_once_only_at_a_critical_size` | A node runs nearer to `--memory` |
+| 981 | [A cold read got its group's writes refused](981-cold-reads-refuse-writes.md) | fixed | `cold_reads_get_further_reads_refused_but_no_write` | A flood of cold writes gets two into each group before any is refused |
+| 982 | [A bulk load passed for slow quiet requests](982-bulk-writes-count-as-quiet.md) | fixed | `a_large_write_that_waits_for_its_pace_is_not_timed_as_a_quiet_request` | None |

@@ -3,6 +3,7 @@
 **The question.** Does 0.4 serve 99.99% of quiet writes under 10 ms in `storm-full`, with imported balances and more data than memory?
 
 **It does in the calm and beside cold reads and hot groups. It misses 10 ms while a node restarts, and both aims in the large wave, where it is worse than 0.3.1, and no cure was found.** Every answer in every run was right.
+[Entry 380](../380-the-wave-on-full-groups.md) later found several of the causes.
 
 ## How it was run
 
