@@ -1,3 +1,5 @@
+mod idle_spans;
+
 use super::{attempt, last_result, prepare};
 use crate::{
     Answer, Batch, Collection, Command, Counted, Credit, Deposit, EntryHeader, Head, Ledger,
