@@ -28,7 +28,8 @@ pub struct Draft {
     /// What it has finalized, if that was [asked for](ApplyContext::gather_recent_changes).
     pub recent: Option<Box<RecentChanges>>,
     /// The ledger time that its entry bears. No payment in that entry, or in a later one, has an earlier time.
-    pub(crate) entry_time: u64,
+    /// No state hash covers it, so it is kept twice, and the earlier one counts.
+    pub(crate) entry_time: [u64; 2],
     pub(crate) run: Run,
 }
 
@@ -45,7 +46,7 @@ impl Default for Draft {
         let (replica, copy, position) = (ReplicaId(0), CopyId(0), Position::default());
         let membership = Membership::bootstrap(Replicas::new());
         let applied = Applied { replica, copy, position, membership, summary: Bytes::new() };
-        Draft { applied, recent: None, entry_time: 0, run: Run::default() }
+        Draft { applied, recent: None, entry_time: [0; 2], run: Run::default() }
     }
 }
 
@@ -258,7 +259,7 @@ impl ApplyContext<'_> {
         findings.kept_after = ledger.summary.bounds.kept_after;
         let mut draft = Pooled::<Draft>::default();
         let Draft { applied, recent, entry_time, run } = &mut *draft;
-        *entry_time = header.time;
+        *entry_time = [header.time; 2];
         ledger.finish(run);
         // Posts return no sum. If they cancel out, a value that was read wrongly would be stored with no trace in the sums.
         if findings.unfinished.is_some() || ledger.has_paid {

@@ -26,7 +26,7 @@ impl IdleSpan {
             return Some(IdleSpan::new(u64::MAX, 0));
         };
         let last_change = before.bounds.last_change;
-        let next_entry = next.entry_time.max(before.time);
+        let next_entry = next.entry_time[0].min(next.entry_time[1]).max(before.time);
         after.has_changed_after(last_change).then(|| IdleSpan::new(last_change, next_entry))
     }
 

@@ -53,7 +53,7 @@ pub fn next_incarnation(
 /// Earlier releases kept the whole table under the first key, so any page may name any node.
 fn read_pages(recovered: &Recovered) -> Result<Latest, StartError> {
     let mut latest = Latest::new();
-    for key in recovered.keys().filter(|key| key.starts_with(KEY)) {
+    for key in recovered.keys().filter(|key| key.split('/').next() == Some(KEY)) {
         raise(&mut latest, codec::recover::<Latest>(recovered, key)?.unwrap_or_default());
     }
     Ok(latest)

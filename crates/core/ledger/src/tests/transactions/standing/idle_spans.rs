@@ -1,8 +1,10 @@
 //! An idle span hides no payment from a sweep, in whatever order a group's entries are dated.
 
 use super::{attempt, payment, prepare};
-use crate::{Batch, Command, EntryHeader, IdleSpan, Payment, Stack, Step, tests::Group};
-use quillmark_model::Data;
+use crate::{
+    Batch, Command, Draft, EntryHeader, IdleSpan, Payment, Pooled, Stack, Step, tests::Group,
+};
+use quillmark_model::{Applied, Data};
 use quillmark_proto::Op;
 
 const TIMES: [u64; 3] = [100, 200, 300];
@@ -20,8 +22,13 @@ fn contents(number: u64) -> [Vec<Step>; 5] {
     ]
 }
 
-/// Stores one entry. Returns the span that it ends, and adds the times of its payments to `paid`.
-fn store(group: &mut Group, steps: &[Step], time: u64, paid: &mut Vec<u64>) -> Option<IdleSpan> {
+/// Stores one entry, and adds the times of its payments to `paid`. Returns the head before it, and its draft.
+fn store(
+    group: &mut Group,
+    steps: &[Step],
+    time: u64,
+    paid: &mut Vec<u64>,
+) -> (Applied, Pooled<Draft>) {
     let requests = steps.iter().map(|it| it.to_request("shop".into())).collect();
     let header = EntryHeader { time, is_second: true, is_third: true, ..EntryHeader::default() };
     let entry = Command::Writes(Batch::new(0, requests)).to_entry(1, header);
@@ -37,7 +44,7 @@ fn store(group: &mut Group, steps: &[Step], time: u64, paid: &mut Vec<u64>) -> O
     let (draft, _) = drafted.unwrap();
     data.write_packed(0, &draft.applied, draft.changes());
     group.summary = draft.applied.summary.clone();
-    IdleSpan::ended_by(stored, &draft)
+    (stored.clone(), draft)
 }
 
 #[test]
@@ -48,7 +55,8 @@ fn no_span_covers_the_time_of_an_earlier_or_a_later_payment() {
         for number in 0..ENTRIES {
             let choice = history / choices.pow(number) % choices;
             let steps = &contents(u64::from(number) + 1)[choice / TIMES.len()];
-            spans.extend(store(&mut group, steps, TIMES[choice % TIMES.len()], &mut paid));
+            let (before, draft) = store(&mut group, steps, TIMES[choice % TIMES.len()], &mut paid);
+            spans.extend(IdleSpan::ended_by(&before, &draft));
         }
         for span in spans {
             let hidden = paid.iter().find(|&&time| span.covers(time - 1, time));
@@ -57,4 +65,17 @@ fn no_span_covers_the_time_of_an_earlier_or_a_later_payment() {
         }
     }
     assert!(useful > 0);
+}
+
+/// Bug 1000.
+#[test]
+fn a_bad_bit_in_a_drafts_time_hides_no_payment() {
+    for bit in 0..128 {
+        let (mut group, mut paid) = (Group::default(), Vec::new());
+        let (before, mut draft) = store(&mut group, &[payment(1, u64::MAX)], 100, &mut paid);
+        draft.entry_time[bit / 64] ^= 1 << (bit % 64);
+        let span = IdleSpan::ended_by(&before, &draft).unwrap();
+        store(&mut group, &[payment(2, u64::MAX)], 200, &mut paid);
+        assert_eq!(paid.iter().find(|&&time| span.covers(time - 1, time)), None, "bit {bit}");
+    }
 }
