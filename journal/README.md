@@ -256,6 +256,7 @@ How the promises were checked, and what each check found.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.
 - [The features for money](checks/money-features.md). Rules, holds, sums, restores and tenants, tried from the manual and timed through each client. It found eight bugs, and no loss or leak.
 - [Reading the manual](checks/reading-the-manual.md). A model explained the design back from the documents alone, and then compared that with the code.
+- [Reading the last changes of 0.4](checks/reading-the-last-changes-of-0.4.md). A model-made reading, which found one way for bad memory to lose a credit.
 - [Suspects](checks/suspects.md). What became of each fault that had only been read in the code, or seen once.
 - [Release checks](checks/release-checks.md). The long runs of the simulator and of `quillmark chaos` for version 0.2, the failed ones included.
 - [The simulator for 0.3](checks/simulator-for-0.3.md). Its seeds, the planted bugs and the model, with four fixes and two failures that are open.

@@ -2304,14 +2304,32 @@ The limits, the calls and the verdicts are the same.
 
 ## Service by two restarted nodes of five
 
-**Awaits a second reading.** After [the number of voting clocks was fixed](../370-a-fixed-number-of-clocks.md), seeds 173003764, 303003814 and 303003888 failed with "has a connected majority, and does not serve".
+After [the number of voting clocks was fixed](../370-a-fixed-number-of-clocks.md), seeds 173003764, 303003814 and 303003888 failed with "has a connected majority, and does not serve".
 A print of each node's map and clock showed the same in all three. The cluster had five or six nodes that were not retired, and its metadata group had shrunk to three. Two of its members reached only each other, and neither had had the cluster clock since it started.
 
 Those two cannot tell their state from that in which theirs are the two wrong clocks, so refusing writes is what the guarantee demands. `two_nodes_of_five_start_the_clock_once_a_third_runs_on_an_empty_disk` demands it too.
 The oracle's `can_date` now excuses a node that has no clock and can inherit none, if it reaches fewer than three nodes, itself included, of five or more. With any third node in reach, service is owed as before.
+
+A second, model-made reading of 7ebb70eb accepts this, from the code alone. The excuse is the refusal that [the guarantees](../../docs/guarantees.md#dates) demand, and it touches no check of answers.
+A node that has had the clock, or can inherit it, still owes service, and so does the metadata group. The third node must be awake and linked both ways to count, as the members must.
+
 ## The quiet of an upgraded cluster
 
 `an_upgraded_cluster_is_as_quiet_as_before` counted the metadata group's requests for a minute before and after an upgrade, and allowed three more. Each of three members makes one a second, so a minute holds 177 to 183 by its phase alone.
 The first minute held 177, which left no allowance. [Entry 420](../420-a-returning-zone.md) let a round begin sooner, and the second minute then held 181, with the extra request in its first second.
 
-The test now counts for ten minutes each time, and allows six more. So it tolerates 0.6 lasting requests a minute where the old one was written to tolerate three, but three more in a single burst. It has not had a second reading.
+The test now counts for ten minutes each time, and allows six more. So it tolerates 0.6 lasting requests a minute where the old one was written to tolerate three, but three more in a single burst.
+
+A second, model-made reading of a61e5ee4 accepts this. Either span can gain or lose one round for each of three members, so six is the least allowance that does not rest on the phase.
+The test is there to catch a lasting request, and now catches a rarer one.
+
+## Changes that had no entry
+
+[A model-made reading](reading-the-last-changes-of-0.4.md), by a model that made none of these changes, found them without an entry here. None is in a test of faults.
+
+| Change | Verdict |
+|---|---|
+| `restored_history_is_doubtful_through_its_last_change_even_if_that_had_no_deadline` was replaced. 6b6e626f | It is stricter. The old test read a field that is gone, and the new one shows that the repair leaves the balance alone. |
+| `harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast` has a p99 of 8 ms, and not 11. It allows one more step of the share. 3418e420 | The rule changed for a p99 above 10 ms, and a new test demands a far lower share there. The further step makes the old test **a little looser.** |
+| The test of harmful transfers reaches the share of 0.3 at 8 ms, and not at 50. 3418e420 | The rule changed, and a new test demands a lower share at 50 ms. |
+| The ceiling on a posting's instructions rose from 85,000 to 88,000. 9ffb7cb9 | **It is weaker.** It admits a slowdown that [was not won back](../391-a-flat-profile.md). |
