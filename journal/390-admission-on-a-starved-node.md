@@ -27,10 +27,22 @@ These are unknown outcomes of about 420,000 writes, on a machine with a load of 
 | 45% of the time | 20,030 | 28,976, 49,123 | 3,979 | |
 | 67% of the time | 7,139, 28, 10,539, 31,978 | | 22,268, 794 | 850, 2,201 |
 
+Two later pairs, with all the changes and the node running for 67% of the time, had 23 and 180 unknown outcomes, against 29,966 and 43,764.
+**Fewer writes were served too.** In the last 10 s of the last four pairs, the runs served 18,100, 21,700, 16,500 and 15,500 a second, against 25,700, 20,700, 21,800 and 12,100 before. The machine's load may explain that, and it was not settled.
+
 **The aim of 0.01% is still missed on such a node.** It follows for 20,000 writes a second that other leaders let in, and those leaders do not wait for it. Once that takes all of its time, even the 448 requests of its least limit are late,
 until its peers find it limping and take its leaderships. A limit that falls further while most answers are timeouts was not built, since a few groups without a majority look the same.
 
 `flood-writes` ran once before and once after, on the same crowded machine. It served 97, 76 and 104% of its capacity before, and 82, 85 and 97% after, with 342 and 378 unknown outcomes. In the first flood after the change 0.9% of the quiet writes were missed, which was not traced.
+
+**On idle machines the flood was worse afterwards.** These are single runs without link-time optimisation, on two different machines. The second build also has changes to the store's flushes.
+
+| `flood-writes` | Capacity, a second | Served at 2, 5 and 10 times that, % | Median wait, ms | Unknown outcomes | Quiet writes missed |
+|---|---|---|---|---|---|
+| 99744f9a | 33,400 | 96, 82, 94 | 105, 103, 112 | 98 | None |
+| 554da47a | 39,400 | 82, 84, 64 | 97, 101, 110 | 1,349 | 13, in the second after the floods |
+
+In the second run the apply pool stalled on the store from the second flood on. So the write buffer probably filled, because its flusher gets a sixth as much of the node's one core as a lane does. That was not confirmed, and admission was not ruled out as a cause.
 
 ## Room for the usual load
 
