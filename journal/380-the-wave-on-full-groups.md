@@ -26,14 +26,14 @@ A node within 256 MiB of its limit returned every freed page at once ([bug 980](
 | The kernel's part of the snapshot threads' time | 62% | 42% |
 | CPU for a move, ms | 70 | 51 |
 
-Freed pages were then kept for 0.5 s, and now are for 2. With 7,000 accounts in each group, 3.2 of 28 MB of filters were evicted before. With all of this entry's changes none were, at a resident size of 453 MiB in place of 436.
+Only the first of those builds had the compiler's profile. Freed pages were then kept for 0.5 s, and now are for 2. With 7,000 accounts in each group, 3.2 of 28 MB of filters were evicted before. With all of this entry's changes none were, at a resident size of 453 MiB in place of 436.
 The three parts of [that fix](bugs/881-a-wave-evicts-the-filters.md#fix) were not measured apart.
 
 A profile of the heap found 300 MB in use on a node whose resident size was 509. Staged copies were 11 MB of that, and readers 7. **So a wave itself holds little.** The rest of what it takes is the allocator's, and the filters and balances of the new replicas.
 
 ### Reads
 
-A move read its group in one pass only if it got one of a few permits. The others sought every run again for each 256 KiB, in reads of 8 KiB. A move now waits up to 3 s for a permit, and gives it back as soon as its chunks have gone.
+A move read its group in one pass only if it got one of a few permits. The others sought every run again for each 256 KiB, in reads of 8 KiB. A move now waits up to 3 s for a permit, and gives it back as soon as its chunks have gone. Repairs do not wait.
 
 | For a move of about 1.9 MiB | Before | With this change and the slower pace |
 |---|---|---|

@@ -62,7 +62,9 @@ pub(super) async fn send_snapshot(
     let interrupted = node.snapshots.interrupted.lock().remove(&(group, order.to));
     let interrupted = interrupted.filter(|it| is_worth_keeping(node, group, it.reader.applied()));
     let is_resumable = interrupted.is_some();
-    let must_wait = order.is_move && !order.is_urgent && !is_resumable;
+    // A repair must not wait for moves, which may be going at a small part of its pace.
+    let is_repair = || node.view().is_some_and(|view| view.map().is_under_repair(group));
+    let must_wait = order.is_move && !order.is_urgent && !is_resumable && !is_repair();
     let permit = if must_wait { node.snapshots.readers.wait().await } else { None };
     let reader = match interrupted {
         Some(interrupted) => interrupted.reader,
