@@ -1,7 +1,8 @@
-//! Heavy work gives way to merges only while there are some to do.
+//! What flushes and merges write. Heavy work gives way to merges only while there are some to do.
 
 use crate::fixture::*;
 use quillmark_model::{Data, section};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::tempdir;
 
 #[test]
@@ -43,4 +44,22 @@ fn slow_merges_of_some_tables_do_not_let_the_runs_of_another_pile_up() {
         node.flush();
         assert!(!node.state.tables().is_overrun(), "after {index} flushes");
     }
+}
+
+#[test]
+fn blocks_that_shrink_only_a_little_are_stored_compressed_by_flushes_and_incoming_copies() {
+    const KEYS: u32 = 4_000;
+    let directory = tempdir().unwrap();
+    let node = Node::open(&directory);
+    let mut random = StdRng::seed_from_u64(1);
+    let mut change = |key: u32| {
+        let value = (0..1_000).map(|place| if place < 80 { 0 } else { random.random() });
+        (key.to_be_bytes().to_vec(), Some(value.collect()))
+    };
+    node.state.write(1, &applied(2), &Vec::from_iter((0..KEYS).map(&mut change)));
+    let each = || size(directory.path().join("state"), ".sst") / u64::from(KEYS);
+    node.flush();
+    assert!(each() < 980, "{}", each());
+    node.stage(1, 2);
+    assert!((1_800..2 * 980).contains(&each()), "{}", each());
 }

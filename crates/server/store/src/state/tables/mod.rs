@@ -49,7 +49,8 @@ impl Tables {
         let spares = Arc::new(spares);
         let environment = file_system::environment(spares.clone());
         let mut options = tuning::options(&caches.blocks.raw(), filters.clone(), is_direct)?;
-        let [mut flush_options, mut history_options] = [true, false].map(tuning::flush_options);
+        let mut flush_options = tuning::flush_options(true)?;
+        let mut history_options = tuning::flush_options(false)?;
         for options in [&mut options, &mut flush_options, &mut history_options] {
             options.set_env(&environment);
         }

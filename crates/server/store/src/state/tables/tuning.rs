@@ -19,6 +19,9 @@ const BLOCK_BYTES: usize = 8 * KIB;
 const ACCOUNT_BITS: f64 = 10.0;
 /// It halves the time that LZ4 takes. A merge soon compresses those blocks anew.
 const FLUSH_ACCELERATION: i32 = 4;
+/// By default a block is compressed only if that saves an eighth. Where values are random only the keys shrink,
+/// which saves less, so the work of compressing was done and thrown away. This asks for a fiftieth.
+const LEAST_SAVING: &str = "compression_opts={max_compressed_bytes_per_kb=1000}";
 
 /// For the database, and for the files of incoming copies.
 pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Result<Options, Error> {
@@ -33,6 +36,7 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
         "uncache_aggressiveness=10000",
         // Only a bypass consults the filters of copies.
         "prefix_seek_opt_in_only=true",
+        LEAST_SAVING,
     ];
     let mut options = Options::default().get_options_from_string(without_setters.join(";"))?;
     let mut files = BlockBasedOptions::default();
@@ -91,8 +95,9 @@ pub(super) fn options(cache: &Cache, filters: Filters, is_direct: bool) -> Resul
 
 /// For the files of a flush. Every posting probes them, so their filters are whole, which is quicker.
 /// History is only ever scanned, so its filters name accounts, and tell nothing `of_keys`.
-pub(super) fn flush_options(of_keys: bool) -> Options {
-    let (mut options, mut files) = (Options::default(), BlockBasedOptions::default());
+pub(super) fn flush_options(of_keys: bool) -> Result<Options, Error> {
+    let mut options = Options::default().get_options_from_string(LEAST_SAVING)?;
+    let mut files = BlockBasedOptions::default();
     files.set_block_size(BLOCK_BYTES);
     files.set_bloom_filter(if of_keys { BLOOM_BITS } else { ACCOUNT_BITS }, false);
     options.set_block_based_table_factory(&files);
@@ -101,7 +106,7 @@ pub(super) fn flush_options(of_keys: bool) -> Options {
     filter_by_copy(&mut options);
     name_accounts(&mut options);
     sample_keys(&mut options);
-    options
+    Ok(options)
 }
 
 /// Has a file's filter also tell which copies have keys in it.
