@@ -27,6 +27,8 @@ const PRUNE_BYTES: usize = 8 << 10;
 const PREFETCHED_BATCHES: usize = 8;
 /// Between two checkpoints, large records that have not grown again are pruned this many times.
 const REVISITS: u64 = 8;
+/// To share a flush, a checkpoint may come after only one part in so many of its interval.
+const EARLIEST_PART: u64 = 4;
 /// How long a checkpoint waits for a flush that would happen anyway.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a disk that is short of room looks for saved entries that have become needless.
@@ -116,7 +118,7 @@ impl Checkpointer {
             }
         }
         self.state.engine().note_logged(mem::take(&mut self.new_bytes));
-        if backlog.take_wish(self.index) || self.bytes >= self.interval {
+        if backlog.take_wish(self.index) || self.is_due() {
             self.save(Arc::clone(stream));
         } else if self.revisits_due() > revisits_before {
             self.revisit();
@@ -124,6 +126,13 @@ impl Checkpointer {
             self.release();
         }
         Some(())
+    }
+
+    /// A checkpoint counts only once it is flushed. One that comes just before a flush needs none of its own, and
+    /// lets the log go at the earliest moment. So it may come early for that.
+    fn is_due(&self) -> bool {
+        let may_be_early = self.bytes >= self.interval / EARLIEST_PART;
+        self.bytes >= self.interval || may_be_early && self.state.engine().is_near_flush()
     }
 
     /// Each record is of another group, whose progress and hard state are in no cache. Here those

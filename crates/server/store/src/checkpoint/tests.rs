@@ -90,3 +90,25 @@ fn a_record_that_has_been_applied_leaves_only_its_ballot() {
     fold(&mut checkpointer, Tail { hard_state: vote, ..tail(4, 100) });
     assert!(!is_fully_applied(&checkpointer.groups[&GROUP].record));
 }
+
+#[test]
+fn a_checkpoint_comes_early_only_to_share_a_flush_that_is_about_to_begin() {
+    let (_path, state, mut checkpointer) = open();
+    let interval = checkpointer.interval;
+    let mut dues = || {
+        [interval / 8, interval / 2, interval].map(|bytes| {
+            checkpointer.bytes = bytes;
+            checkpointer.is_due()
+        })
+    };
+    assert_eq!(dues(), [false, false, true]);
+    let flush_bytes = Options::new(1).buffer_bytes / 2;
+    let fill =
+        |part: usize| state.engine().set(Key::Value("filling"), &"x".repeat(flush_bytes / part));
+    fill(2);
+    assert_eq!(dues(), [false, false, true]);
+    (0..15).for_each(|_| fill(32));
+    assert_eq!(dues(), [false, true, true]);
+    state.engine().flush();
+    assert_eq!(dues(), [false, false, true]);
+}

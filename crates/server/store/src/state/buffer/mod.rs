@@ -102,6 +102,11 @@ impl Buffer {
         self.bytes[turn(self.freezes.load(Relaxed))].load(Relaxed) >= self.flush_bytes()
     }
 
+    /// Whether a flush will soon be due, so that a write made now is among the last that it takes.
+    pub(super) fn is_near_flush(&self) -> bool {
+        self.bytes[turn(self.freezes.load(Relaxed))].load(Relaxed) >= self.flush_bytes() / 16 * 15
+    }
+
     pub(super) fn flush_bytes(&self) -> usize {
         (self.max_bytes / 2).min(MAX_FLUSH_BYTES)
     }

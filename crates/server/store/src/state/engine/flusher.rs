@@ -113,6 +113,11 @@ impl Engine {
         }
     }
 
+    /// Whether the buffer is about to be flushed for its size. It never waits.
+    pub(crate) fn is_near_flush(&self) -> bool {
+        self.buffer.is_near_flush()
+    }
+
     /// The number of the flush that large writes must wait for, if they must. It never waits.
     pub fn awaited_flush(&self) -> Option<u64> {
         self.buffer.is_in_reserve().then(|| self.flushed() + 1)
