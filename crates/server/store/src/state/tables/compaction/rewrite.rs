@@ -39,7 +39,8 @@ impl Tables {
             has_stopped: false,
         };
         let (table, input_bytes) = (files[0].first[0], step::bytes(files));
-        let job = Job { writer: Writer::Compaction, table, input_bytes, file_bytes };
+        let writer = if files[0].level == level { Writer::Rewrite } else { Writer::Merge };
+        let job = Job { writer, table, input_bytes, file_bytes };
         let compact = || ffi::compact_files(&self.database.db, names, level, file_bytes);
         let (outcome, has_stopped) =
             cancellation.run(|| self.spares.forecasts.during(job, compact));

@@ -12,7 +12,9 @@ use std::cell::Cell;
 pub(crate) enum Writer {
     Flush,
     Snapshot,
-    Compaction,
+    Merge,
+    /// It rewrites files within their level, mostly to leave much of them out.
+    Rewrite,
 }
 
 /// Some tables that one thread writes, one after another.
@@ -39,7 +41,7 @@ thread_local! {
 
 /// By writer and table, the bytes that recent jobs were given and wrote.
 #[derive(Default)]
-pub(crate) struct Forecasts(Mutex<[[(u64, u64); TABLES]; 3]>);
+pub(crate) struct Forecasts(Mutex<[[(u64, u64); TABLES]; 4]>);
 
 impl Forecasts {
     /// Runs `write`, which does the job on this thread.
@@ -49,9 +51,11 @@ impl Forecasts {
         let expected_bytes = (job.input_bytes as f64 * written as f64 / given.max(1) as f64) as u64;
         PROGRESS.set(Progress { expected_bytes, written_bytes: 0, file_bytes: job.file_bytes });
         let outcome = write();
-        let (given, written) = &mut self.0.lock()[writer][table];
-        *given = *given / 2 + job.input_bytes;
-        *written = *written / 2 + PROGRESS.take().written_bytes;
+        // RocksDB refuses a step at once while another has one of its files. That tells nothing of the next.
+        if let bytes @ 1.. = PROGRESS.take().written_bytes {
+            let (given, written) = &mut self.0.lock()[writer][table];
+            (*given, *written) = (*given / 2 + job.input_bytes, *written / 2 + bytes);
+        }
         outcome
     }
 }
@@ -88,5 +92,18 @@ mod tests {
         assert_eq!(forecasts.during(job, write), [0; 3]);
         assert_eq!(forecasts.during(job, write), [8 * MIB, 8 * MIB, 4 * MIB]);
         assert_eq!(forecasts.during(Job { table: 3, ..job }, write), [0; 3]);
+    }
+
+    #[test]
+    fn a_merge_still_expects_full_tables_after_a_purge_and_after_steps_that_were_refused() {
+        let forecasts = Forecasts::default();
+        let merge =
+            Job { writer: Writer::Merge, table: 2, input_bytes: 40 * MIB, file_bytes: 8 * MIB };
+        forecasts.during(merge, || note_written(40 * MIB));
+        for _ in 0..20 {
+            forecasts.during(Job { writer: Writer::Rewrite, ..merge }, || note_written(MIB));
+            forecasts.during(merge, || ());
+        }
+        assert_eq!(forecasts.during(merge, next_table_bytes), 8 * MIB);
     }
 }
