@@ -10,7 +10,7 @@ use crate::{
         Key,
         buffer::Share,
         keys::{COPY_PREFIX_BYTES, Table},
-        tables::{ingest::Ingestion, spares::Writer},
+        tables::{backoff::AWAITED_SHARE, ingest::Ingestion, spares::Writer},
     },
 };
 use quillmark_model::Cutoffs;
@@ -31,7 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND: f64 = 64e6;
 const SLICE_KEYS: usize = 1024;
 const MAX_PAUSE: Duration = Duration::from_millis(10);
-/// A flush gives way to slow syncs for no longer than this, since cleanup and others may wait for it.
+/// After so long a flush gives less way to slow syncs, since cleanup and others may wait for it.
 const MAX_YIELDING: Duration = Duration::from_secs(8);
 /// This much is flushed as soon as writes pause, when that disturbs nobody.
 const IDLE_FLUSH_BYTES: usize = 8 << 20;
@@ -266,8 +266,7 @@ impl Engine {
     /// Lets a slice that `began` then take its `usual` time, or longer while syncs are slow, unless the flush falls behind.
     fn pause_flush(&self, began: Instant, usual: Duration, progress: &Progress) {
         loop {
-            let may_yield = began < progress.began + MAX_YIELDING;
-            let share = if may_yield { self.tables.share_beside_syncs() } else { 1.0 };
+            let share = self.tables.share_beside_syncs().max(least_share(began - progress.began));
             match usual.div_f64(share).checked_sub(began.elapsed()) {
                 Some(rest) if progress.is_ahead_of(self.buffer.filled_part(1.0 - share)) => {
                     thread::sleep(rest.min(MAX_PAUSE));
@@ -276,4 +275,9 @@ impl Engine {
             }
         }
     }
+}
+
+/// The part of its pace that a flush of this `age` keeps, however slow the log's syncs are.
+fn least_share(age: Duration) -> f64 {
+    if age < MAX_YIELDING { 0.0 } else { AWAITED_SHARE }
 }

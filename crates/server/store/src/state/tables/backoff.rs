@@ -19,6 +19,8 @@ const MAX_HALVINGS: u32 = 4;
 const RISE_PER_SECOND: f64 = 0.1;
 /// It falls by this part of the difference at each quicker sync.
 const FALL: f64 = 0.05;
+/// Work that something waits for keeps this part of its pace. With all of it, it would fill a slow disk by itself.
+pub(crate) const AWAITED_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Backoff(Mutex<Option<Syncs>>);

@@ -1,6 +1,6 @@
 //! The sorted runs of each table: how files get in, are merged, and give back their space.
 
-mod backoff;
+pub(crate) mod backoff;
 mod budget;
 pub(crate) mod compaction;
 mod file_system;

@@ -8,7 +8,10 @@ use crate::{
     signal::Signal,
     state::{
         keys::TABLES,
-        tables::{backoff::Backoff, budget::Budget},
+        tables::{
+            backoff::{AWAITED_SHARE, Backoff},
+            budget::Budget,
+        },
     },
 };
 use parking_lot::Mutex;
@@ -20,7 +23,7 @@ use std::{
 
 /// The least pace of one merge.
 pub(crate) const MIN_BYTES_PER_SECOND: f64 = 24e6;
-/// The same while a purge waits for a step to end, whatever the share.
+/// The same while a purge waits for a step to end, whatever the background throttle's share.
 const HURRIED_BYTES_PER_SECOND: f64 = 100e6;
 /// The same while room is short. Until a step ends, RocksDB keeps all files that were live at its start.
 const SHORT_BYTES_PER_SECOND: f64 = 400e6;
@@ -127,22 +130,27 @@ impl Pace {
     }
 
     fn rate(&self, speed: Speed, now: Instant) -> f64 {
+        let awaited_share = || self.backoff.share(now).max(AWAITED_SHARE);
         match speed {
             _ if self.is_short.load(Relaxed) => SHORT_BYTES_PER_SECOND,
-            Speed::BytesPerSecond(fixed) => fixed,
+            Speed::BytesPerSecond(fixed) => fixed * awaited_share(),
             Speed::Table(table) => {
                 let geared = (GEAR * self.inflow(table, now)).max(MIN_BYTES_PER_SECOND);
                 let debt = self.debts[table].load(Relaxed);
-                let share = match self.can_wait(speed) {
-                    true => self.share().min(self.backoff.share(now)),
-                    false if debt < HARMLESS_DEBT => self.share(),
-                    false => self.share().max(SHARE_IN_DEBT),
+                let is_awaited = self.is_awaited.load(Relaxed);
+                let share = match debt {
+                    HARMLESS_DEBT.. => self.share().max(SHARE_IN_DEBT),
+                    _ if is_awaited => self.share(),
+                    _ => self.share().min(self.backoff.share(now)),
                 };
-                let pressing = match self.is_awaited.load(Relaxed) {
+                let pressing = match is_awaited {
                     true => debt + AWAITED_DEBT,
                     false => debt.saturating_sub(HARMLESS_DEBT),
                 };
-                let least = self.is_hurried.load(Relaxed).then_some(HURRIED_BYTES_PER_SECOND);
+                let least = self
+                    .is_hurried
+                    .load(Relaxed)
+                    .then(|| HURRIED_BYTES_PER_SECOND * awaited_share());
                 (geared * haste(pressing) * share).max(least.unwrap_or(0.0))
             }
         }
@@ -185,6 +193,20 @@ mod tests {
         assert_eq!(pace.rate(Speed::Table(1), now), MIN_BYTES_PER_SECOND);
         pace.set_share(1.0, true);
         assert!(pace.rate(Speed::Table(0), now) >= MIN_BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn a_purge_and_the_merges_that_it_waits_for_give_some_way_to_slow_syncs() {
+        let (pace, now) = (Pace::default(), Instant::now() + Duration::from_secs(1));
+        let rates = || [Speed::Table(0), Speed::BytesPerSecond(40e6)].map(|it| pace.rate(it, now));
+        pace.note_flushed(0, 40_000_000, now);
+        pace.is_hurried.store(true, Relaxed);
+        assert_eq!(rates(), [HURRIED_BYTES_PER_SECOND, 40e6]);
+        pace.backoff.note_sync(Duration::from_millis(1), now - Duration::from_millis(50));
+        pace.backoff.note_sync(Duration::from_millis(50), now);
+        assert_eq!(rates(), [HURRIED_BYTES_PER_SECOND / 4.0, 10e6]);
+        pace.is_short.store(true, Relaxed);
+        assert_eq!(rates(), [SHORT_BYTES_PER_SECOND; 2]);
     }
 
     #[test]
