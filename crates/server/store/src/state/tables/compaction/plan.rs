@@ -37,7 +37,7 @@ pub(crate) struct Policy {
 impl Policy {
     /// For keys that are seldom overwritten, so that a merge frees nothing and only saves probes.
     /// And for heads, which are seldom read, and nearly all overwritten by each flush.
-    pub(super) const LAZY: Policy = Policy { width: 7, growth: 3 };
+    pub(super) const LAZY: Policy = Policy { width: 7, growth: 6 };
     /// For other keys that are overwritten, which are few.
     pub(super) const EAGER: Policy = Policy { width: 4, growth: 1 };
 
