@@ -185,6 +185,10 @@ Older entries name files and flags as they were then, and `inf` in a table means
 265. [Three beats for a write](265-three-beats.md). The log acknowledges, idle cores buy shorter beats, and scarce ones open no lanes.
 266. [Slow spells](266-slow-spells.md). Where the storm's bytes go, and how flushes and merges give way when syncs are late.
 267. [The governor starts by the slack](267-governor-starts-by-slack.md). Why hot groups started slowly, and faster cuts.
+268. [Small steps](268-small-steps.md). The distinct blocks that a storm touches. Smaller steps of merges saved 14% of them, and no time.
+269. [Checkpoints share flushes](269-checkpoints-share-flushes.md). A shorter log, and whether the back-off can cause a stall.
+270. [What a posting costs in a flush](270-bytes-of-a-posting.md). Its bytes by table, and compression that was thrown away.
+410. [Fewer bytes in a storm](410-fewer-bytes-in-a-storm.md). What fills a slow disk, later merges, and flushes and purges that keep giving way.
 210. [Standing prepares](210-standing-prepares.md). A busy account votes in advance, so a payment is one entry.
 280. [Pausing for a read](280-pause-for-reads.md). A strict read holds payments up for one commit, and the group takes later credits off again.
 281. [Warm merchants](281-warm-merchants.md). Only they vote, and the fee stays under its prepare.

@@ -568,6 +568,7 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 820 | [On slow disks, a busy group drops a prepare that has waited for only one commit](820-prepare-dropped-on-slow-disks.md) | fixed | `every_kind_of_request_to_a_hot_account_succeeds_at_any_pace` | A look at a map for each step |
 | 770 | [Hot groups started slowly for half a minute after a bulk load](770-hot-groups-start-slowly.md) | fixed | `a_hot_spot_starts_as_high_as_the_slack_allows_whatever_an_earlier_spell_was_like` | None |
 | 771 | [A lane that waited for a core opened more lanes](771-lanes-open-for-want-of-cores.md) | fixed | `rounds_that_are_long_only_for_want_of_a_core_open_no_lane` | Two system calls in 20 ms |
+| 772 | [After a purge, merges took no spares](772-merges-take-no-spares-after-a-purge.md) | fixed | `a_merge_still_expects_full_tables_after_a_purge_and_after_steps_that_were_refused` | None |
 | 705 | [`cluster recover` commits a payment's debit without its credits](705-revived-payer-debits-alone.md) | fixed | `payments_that_only_a_revival_commits_get_their_credits` | Such a credit has a later time than its debit |
 | 821 | [Once it has shed calls, the Rust client serves few for good if its calls differ in latency](821-client-limit-sticks-at-varied-latency.md) | fixed | `latencies_that_vary_for_other_reasons_are_not_taken_for_a_queue` | None |
 | 822 | [On a node that is short of cores, requests wait behind a backlog of reviews](822-requests-wait-behind-reviews.md) | fixed | `reviews_only_trickle_while_the_workers_are_behind` | One lock for each wake of the control thread |
