@@ -1,6 +1,6 @@
 # 380. Serving quiet writes through a wave on full groups
 
-**Status:** in use. Far fewer quiet writes are refused. **The p99 still misses 10 ms where four nodes share one disk,** and the wave takes longer.
+**Status:** in use. Four waves served 97.9 to 99.93% of quiet writes, against 88 to 99.96% before. **Both aims, 99.99% and 10 ms, are still missed where four nodes share one disk,** and the wave takes up to twice as long.
 
 ## The problem
 
@@ -58,15 +58,18 @@ These have tests in the controllers' models, and were not timed apart. An earlie
 
 ## At full rates
 
-These are single runs on 32 cores that did nothing else, with [the earlier settings](investigations/wave-on-full-groups.md#how-it-was-run), no restarts and no compiler's profile. Both builds of the last two rows also have entry 390's change.
+These are single runs on 32 cores that did nothing else, with [the earlier settings](investigations/wave-on-full-groups.md#how-it-was-run), and no compiler's profile. Only the last two began with restarts. All but the first also have entry 390's change.
 
 | Build | Quiet p99 in the calm; beside hot groups; in the wave; in its cleanup, ms | Served in the wave; in its cleanup | The wave, s | A move's CPU, ms |
 |---|---|---|---|---|
 | 99744f9a, before | 15; 46; inf; inf | 94.7%; 98.4% | 36 | 89 |
 | With memory, reads and pace | 8.5; 7.7; 29; 19 | 99.84%; 99.95% | 66 | 46 |
 | The same and five other changes to the store, on a disk that was slow from the start | inf; 29; inf; 22 | 97.9%; all | 38 | 46 |
+| 399d7813, with all of this entry. The host stole 19% beside the hot groups, and 5% in the wave. | 12; 49; inf; 30 | 98.9%; 99.96% | 30 | |
+| The same and those other changes. It stole 7% in the wave. | 6.0; 7.4; 71; inf | 99.93%; 98.7% | 59 | 48 |
 
-In the last row the calm was already slow, so the throttle took the delay for the host's own, and gave moves and hot groups twice as much. One small run with the first three changes was also worse than the old build's, at 91% served against 98%, when the machine was much more crowded.
+In the third and fourth rows the node was already slow before the wave. So the throttle took the delay for the host's own, and moves went twice as fast. The fix of bug 981 is in the last two rows only, and they are too disturbed to show its gain.
+One small run with the first three changes was also worse than the old build's, at 91% served against 98%, when the machine was much more crowded.
 
 ## Wrong guesses
 
@@ -80,5 +83,6 @@ In the last row the calm was already slow, so the throttle took the delay for th
 ## What is left
 
 - **The disk.** In the second row's wave the four nodes wrote about 300 MB/s, half of it in merges and only 33 in moves, and read 340. After about 18 GB this disk takes 120 to 200. Slower moves cannot cure that. A node with its own disk asks for a quarter as much, and that was not run.
+- **A slow spell just before a wave excuses the wave,** however slow the spell was. A fixed ceiling on that excuse would hold the moves of distant zones at their least pace for ever. The better signal is probably that quiet requests are being refused. Neither was built.
 - A follower's debt does not slow the hot groups that other nodes lead.
 - A write waits for a cold read of its own group that came before it.
