@@ -599,16 +599,11 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 957 | [An aborted write tells a time that no call may name](957-an-abort-tells-a-counted-time.md) | fixed | `an_abort_tells_no_time_that_has_only_been_counted` | None |
 | 921 | [A node that once started with its clock ahead exits at its first start on an empty disk](921-empty-disk-exits-after-a-clock-was-ahead.md) | open; the manual was corrected | None | |
 | 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | fixed | `two_wrong_clocks_of_five_stay_outvoted_when_two_other_nodes_die` | With five or more nodes, a start of all always needs three clocks that agree |
-| 985 | [A node that ran in fits let in writes that it could not answer in time](985-unknown-outcomes-on-a-starved-node.md) | fixed | `a_node_that_runs_in_fits_lets_in_no_more_than_it_can_answer_in_time` | Answers pay for exemptions |
-| 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck, but two damaged copies were not traced | None; seed 727037576 showed it once, on an overloaded machine | None |
 | 985 | [A node that ran in fits let in writes that it could not answer in time](985-unknown-outcomes-on-a-starved-node.md) | fixed, while the node can keep up as a follower | `a_node_that_runs_in_fits_lets_in_no_more_than_it_can_answer_in_time` | Answers pay for exemptions |
 | 990 | [After a restart of all nodes, sweeps collect from every group that has been written to since](990-sweeps-collect-from-every-group-written-since.md) | fixed | `a_sweep_passes_over_the_groups_that_have_been_written_to_only_since_the_power_cut` | 24 bytes for each replica |
 | 991 | [A surge of payments has the usual payments refused too](991-a-surge-takes-the-usual-payments-with-it.md) | partly fixed | `a_surge_of_payments_is_refused_and_the_others_are_not` | None |
-| 922 | [When two of five nodes die, two wrong clocks can become the metadata group's majority](922-two-wrong-clocks-become-the-majority.md) | open | None | |
 | 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck. A later search found no way to lose a repair. | `a_repair_ends_though_a_node_that_it_asks_falls_silent` and its neighbour; seed 727037576 showed it once, on an overloaded machine | None |
 | 980 | [Near its memory limit, a node paid page faults and interrupts for every large buffer](980-freed-pages-in-a-wave.md) | fixed | `freed_pages_are_reused_near_the_limit_and_go_back_at_once_only_at_a_critical_size` | A node runs nearer to `--memory` |
 | 981 | [A cold read got its group's writes refused](981-cold-reads-refuse-writes.md) | fixed | `cold_reads_get_further_reads_refused_but_no_write` | A flood of cold writes gets two into each group before any is refused |
 | 982 | [A bulk load passed for slow quiet requests](982-bulk-writes-count-as-quiet.md) | fixed | `a_large_write_that_waits_for_its_pace_is_not_timed_as_a_quiet_request` | None |
-| 991 | [A surge of payments has the usual payments refused too](991-a-surge-takes-the-usual-payments-with-it.md) | fixed | `a_surge_of_payments_is_refused_and_the_others_are_not` | None |
-| 960 | [A run of `quillmark chaos` failed while it verified the same copies for the fifth time](960-four-rounds-of-verification-outlast-the-wait.md) | open; probably slow and not stuck. A later search found no way to lose a repair. | `a_repair_ends_though_a_node_that_it_asks_falls_silent` and its neighbour; seed 727037576 showed it once, on an overloaded machine | None |
 | 1000 | [One bad bit in a draft could have every later sweep pass over its group](1000-a-bad-bit-widens-an-idle-span.md) | fixed | `a_bad_bit_in_a_drafts_time_hides_no_payment` | 8 bytes for each draft |

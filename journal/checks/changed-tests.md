@@ -2312,6 +2312,7 @@ The oracle's `can_date` now excuses a node that has no clock and can inherit non
 
 A second, model-made reading of 7ebb70eb accepts this, from the code alone. The excuse is the refusal that [the guarantees](../../docs/guarantees.md#dates) demand, and it touches no check of answers.
 A node that has had the clock, or can inherit it, still owes service, and so does the metadata group. The third node must be awake and linked both ways to count, as the members must.
+Another model-made reading accepts it too, and notes that the oracle is weaker than before by exactly that refusal.
 
 ## The quiet of an upgraded cluster
 
@@ -2333,4 +2334,3 @@ The test is there to catch a lasting request, and now catches a rarer one.
 | `harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast` has a p99 of 8 ms, and not 11. It allows one more step of the share. 3418e420 | The rule changed for a p99 above 10 ms, and a new test demands a far lower share there. The further step makes the old test **a little looser.** |
 | The test of harmful transfers reaches the share of 0.3 at 8 ms, and not at 50. 3418e420 | The rule changed, and a new test demands a lower share at 50 ms. |
 | The ceiling on a posting's instructions rose from 85,000 to 88,000. 9ffb7cb9 | **It is weaker.** It admits a slowdown that [was not won back](../391-a-flat-profile.md). |
-A second, model-made reading of 7ebb70eb accepts this. The oracle is weaker than before, by exactly the refusal that the guarantees now state. No check of an answer has changed.
