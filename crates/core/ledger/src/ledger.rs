@@ -62,7 +62,7 @@ pub struct Ledger<'a> {
     allowed_bytes: usize,
     /// What the legs that it has tried would move to history.
     moved_bytes: usize,
-    /// A hash of what the rules of transactions have found in the present entry. It is 0 unless that is of the second version.
+    /// A hash of what the present entry has read, and no reply shows. It is 0 unless that is of the second version.
     pub(crate) grounds: Cell<u64>,
     /// No change at this time or later had been finalized before the present entry.
     open_from: u64,

@@ -4,6 +4,7 @@ use super::{ENTRY, Ledger};
 use crate::{
     EncodedReply, Oversized, Step, Write,
     dedup::{Identity, Recall},
+    draft::chain,
     entry::OpRef,
     format::SIGNED_VERSION,
     history::{self, Label, Parties},
@@ -211,6 +212,10 @@ impl Ledger<'_> {
         };
         let is_forgone = !fits(reply_bytes);
         if is_forgone && !(fits(stored) && self.may_forgo()) {
+            // Two copies that are wrong in different ways may agree on the reply's size.
+            if self.header.is_third {
+                self.note_ground(|| chain(0, Ok(EncodedReply(&self.encoded))));
+            }
             self.roll_back(start);
             return Err(Oversized { reply_bytes, only_moves: fits(stored) });
         }

@@ -64,7 +64,7 @@ impl Ledger<'_> {
 
     /// Has the state hash cover something that was read, and may leave no trace in a reply or in
     /// the sums.
-    fn note_ground(&self, hash: impl FnOnce() -> u64) {
+    pub(super) fn note_ground(&self, hash: impl FnOnce() -> u64) {
         if self.header.is_second {
             self.grounds.set(self.grounds.get().wrapping_add(hash()));
         }

@@ -300,3 +300,25 @@ fn from_the_second_version_on_a_receipt_covers_the_balances_and_the_locks_that_w
         }
     }
 }
+
+/// Bug 1010.
+#[test]
+fn from_the_third_version_on_the_state_hash_covers_a_reply_that_is_dropped_for_its_size() {
+    let ops = vec![Op::get("large"), Op::put("far", "1")];
+    let write = Request { ops, ..super::deposit(1, 100) };
+    for is_third in [false, true] {
+        let [one, other] = [b'5', b'6'].map(|wrong| {
+            let header = EntryHeader { is_second: true, is_third, ..EntryHeader::default() };
+            let mut group = Group { header, ..Group::default() };
+            group.run([Op::put("note", "1")]);
+            let damage = (crate::entry_key(b"shop", b"large"), Some(vec![wrong; 400].into()));
+            group.data.write(0, &group.data.applied(0).unwrap(), &[damage]);
+            let mut batch = Batch::new(1, Vec::new());
+            batch.push(write.clone(), 0);
+            let replies = group.apply_entry(Command::Writes(batch).to_entry(1, header).data);
+            assert!(replies[0].is_err(), "{replies:?}");
+            group.findings.state_hash.unwrap()
+        });
+        assert_eq!(one != other, is_third);
+    }
+}
