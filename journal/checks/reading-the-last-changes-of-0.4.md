@@ -1,6 +1,6 @@
 # Reading the last changes of 0.4
 
-This reading is model-made, by a model that had written none of the code. It covers the changes to code after 99744f9a, up to 65de188c.
+This reading is model-made, by a model that had written none of the code. It covers the changes to code after 99744f9a, up to 98425559.
 It looked for losses and wrong answers, stored data that no longer opens, hangs, unbounded memory, and tests that were weakened or could fail by chance. Unless a row names a test, its verdict rests on the code alone.
 
 It found [bug 1000](../bugs/1000-a-bad-bit-widens-an-idle-span.md), and four [changes to tests that had no entry](changed-tests.md#changes-that-had-no-entry).
@@ -18,5 +18,6 @@ It found [bug 1000](../bugs/1000-a-bad-bit-widens-an-idle-span.md), and four [ch
 | A statement that no longer waits for its own entry misses a payment. | No. The group holds it until its time is final. If the prepares have just ended and that entry is refused, it waits for another entry or for its deadline. |
 | A surge's payments, the backlog of control messages or moves that wait for a reader starve, or grow without bound. | No. The first are refused after 400 ms, the second has two bounds and is served at each tick, and the third go on after 3 s. |
 | A checkpoint that is made just before a flush is torn by it, and a power cut then loses part of the log. | No. A flush takes exactly the writes before one moment. The checkpoint's position is written last, and the log is cut only after that is flushed. |
+| Hashing a reply that is dropped for its size makes sound replicas disagree. | No. Its bytes are those that the state hash covers whenever a reply fits, and entries of released formats keep their hashes. |
 
 The four new tests with real processes each passed five times in a row, at a load average of over 100. No power cut and no search of seeds was part of this reading.
