@@ -2334,3 +2334,9 @@ The test is there to catch a lasting request, and now catches a rarer one.
 | `harm_that_outlasts_a_pause_is_only_half_excused_on_a_host_that_was_fast` has a p99 of 8 ms, and not 11. It allows one more step of the share. 3418e420 | The rule changed for a p99 above 10 ms, and a new test demands a far lower share there. The further step makes the old test **a little looser.** |
 | The test of harmful transfers reaches the share of 0.3 at 8 ms, and not at 50. 3418e420 | The rule changed, and a new test demands a lower share at 50 ms. |
 | The ceiling on a posting's instructions rose from 85,000 to 88,000. 9ffb7cb9 | **It is weaker.** It admits a slowdown that [was not won back](../391-a-flat-profile.md). |
+
+## A lost payer behind a waiting intent
+
+**Awaits a second reading.** For [bug 1011](../bugs/1011-oracle-overlooks-a-lost-payer.md), `note_lost_payers` finds one more case of a payment that was lost with its payer's last copy.
+The payer's group must have no copy left, the payee's statement must not be final, the payee's group must not have voted, and no deposit in its log may have brought the credit.
+The same loss was already excused when the statement was final. The checks that no credit is made twice, and that none is lost while its payer has a copy, are unchanged.

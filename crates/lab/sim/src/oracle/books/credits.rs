@@ -8,7 +8,7 @@ use crate::{
     oracle::{Oracle, reference},
 };
 use bytes::Bytes;
-use quillmark_ledger::{Answer, Payment, PrepareId, Step};
+use quillmark_ledger::{Answer, Credit, Payment, PrepareId, Step};
 use quillmark_model::{GroupId, ReplicaId};
 use quillmark_proto::{Change, Request, Statement, group_of, op::Kind, reply::Outcome};
 use std::collections::BTreeMap;
@@ -23,12 +23,18 @@ impl Oracle {
             return;
         }
         (0..groups).for_each(|group| self.follow_log(group));
-        let lacks_credit = |payer: GroupId, Payment { work, .. }: Payment, time: u64| {
+        let lacks_credit = |payer: GroupId,
+                            Payment { work, conclusion, .. }: Payment,
+                            time: u64| {
+            let voters = Vec::from_iter(conclusion.iter().flat_map(|it| &it.others));
+            let has_voted = |group| voters.iter().any(|it| group_of(it, groups) == group);
             let payees = work.transact.legs.iter().map(|it| &it.account);
             let mut payees = payees.map(|it| (group_of(it, groups), it)).filter(|it| it.0 != payer);
             payees.any(|payee| match self.changes_at(payee, time, &work.attempt.id) {
                 Some(made) => made == 0,
-                None => time <= self.books.expired.0,
+                None if time <= self.books.expired.0 => true,
+                // The payee's history is not final while an intent there waits for a lost group.
+                None => !has_voted(payee.0) && !self.has_logged_credit(payee.0, &work.attempt.id),
             })
         };
         let mut lost = self.copies.references.iter().filter(|it| uncopied.contains(it.0));
@@ -42,6 +48,14 @@ impl Oracle {
         });
         self.books.is_void |= is_any_lost;
         self.books.lost_groups = uncopied;
+    }
+
+    /// Whether any deposit in the log of `group` has brought a credit with this `id`.
+    fn has_logged_credit(&self, group: GroupId, id: &[u8]) -> bool {
+        let steps = self.copies.references[&group].replies.iter().filter_map(|it| Step::of(&it.0));
+        let has_it =
+            |credits: &[u8]| Credit::all_in(credits).into_iter().flatten().any(|it| it.id == id);
+        { steps }.any(|it| matches!(it, Step::Deposit(it) if has_it(&it.credits)))
     }
 
     /// Whether two or all of its disks are destroyed, and any other replica is `empty`.
@@ -111,10 +125,7 @@ impl Oracle {
         self.follow_log(group);
         let steps = self.copies.references[&group].replies.iter().filter_map(|it| Step::of(&it.0));
         let has_any = |credits: &[u8]| {
-            quillmark_ledger::Credit::all_in(credits)
-                .into_iter()
-                .flatten()
-                .any(|it| it.is_unconfirmed)
+            Credit::all_in(credits).into_iter().flatten().any(|it| it.is_unconfirmed)
         };
         steps.filter(|it| matches!(it, Step::Deposit(it) if has_any(&it.credits))).count()
     }
