@@ -2337,6 +2337,13 @@ The test is there to catch a lasting request, and now catches a rarer one.
 
 ## A lost payer behind a waiting intent
 
-**Awaits a second reading.** For [bug 1011](../bugs/1011-oracle-overlooks-a-lost-payer.md), `note_lost_payers` finds one more case of a payment that was lost with its payer's last copy.
+For [bug 1011](../bugs/1011-oracle-overlooks-a-lost-payer.md), `note_lost_payers` finds one more case of a payment that was lost with its payer's last copy.
 The payer's group must have no copy left, the payee's statement must not be final, the payee's group must not have voted, and no deposit in its log may have brought the credit.
 The same loss was already excused when the statement was final. The checks that no credit is made twice, and that none is lost while its payer has a copy, are unchanged.
+
+**Second reading, by a model that had not made the change: the excuse is the documented loss, and no wider.**
+It is asked for only at the end of a seed that has left a group with no copy. Where no revival has already switched the replay off, a credit under a standing prepare reaches its account only by a deposit, so one that is in no logged deposit has not been made.
+A deposit that was refused, or that belongs to another attempt with the same id, counts as having brought it, which can only raise a false alarm.
+The new case covers any statement that cannot be read, and not only one that is not final, but the log decides in either case.
+As with the older case, one such loss switches off the whole last check of the books in that seed, and lets the audit list incomplete transactions. The books are still checked before the disaster, and the credits and legs after it.
+No staged test holds this case, so it rests on a seed that any change to the simulator may move.

@@ -1,6 +1,30 @@
 # All the planted bugs
 
-## Version 0.4
+## Version 0.4, on its final code
+
+`scripts/planted-bugs` planted each of the 211 patches alone, and each compiled. Three are new since the runs in the next section.
+
+| Commit | Ran | Caught | Missed | Not run | Time on 8 cores of a crowded machine |
+|---|---|---|---|---|---|
+| 98425559 | 211 | 211 | 0 | 0 | 21 minutes |
+
+[The data](../data/planted-bugs-0.4-final.csv) names what caught each: a seed for 75, a test of the simulator for 118, of the feed for one, of the ledger for 8, and of the store for 9.
+Each of those passes on the same commit without the patch. No test had to be added, and none of this found a bug in the product. The catches were not traced to the rule that their patch breaks.
+
+For 190, the seed or test that was on record still failed. The other 21 had a seed on record that no longer reaches their bug, since the simulator has changed, and another of the first 500 seeds of the same kind caught each.
+Two of those are rare: `commit-judges-again` took about 390 seeds, and `read-ignores-lock-on-rules` about 430.
+
+### The script is now quick
+
+It used to build each patch in full and search from the start, which took so many hours that the earlier runs used a driver that was not kept.
+Now each patch's header names what caught it, and that is tried first, on an incremental build at optimisation level 1, in several scratch copies at once.
+Then come seeds of the same kind or tests of the same module, and then the old searches.
+The script no longer searches the unpatched tree first, which `scripts/test long seeds` does. It runs the very seed or test that failed on that tree instead.
+
+The script itself was tried with a patch that changes only a comment, one that does not compile, a record of a test that does not exist, a record of a seed that passes, and a tree whose test fails with no patch.
+It reported the first as missed and the second as not run, found other catches for the next two, and did not count the last. No patch of the simulator needed the two longest searches, so those have not been run in their new form.
+
+## Version 0.4, earlier
 
 Each of the 208 patches was planted alone, twice, and each compiled. Of these, 65 are new since 0.3.1.
 
@@ -13,7 +37,7 @@ Each of the 208 patches was planted alone, twice, and each compiled. Of these, 6
 A failure counts only if the same seed or test passes on the same commit without the patch. None of this found a bug in the product.
 
 `scripts/planted-bugs` itself was not run. A driver built incrementally at optimisation level 1, which took about 8 s for each patch. It tried first what had caught the bug before, or the tests that were written with it, and then related tests and seeds.
-The script now searches 22 kinds of seed, where it had 10. Every seed in the data is among the first 500 of one of them, which it tries.
+The script searches 22 kinds of seed, where it had 10. Every seed in the data is among the first 500 of one of them, which it tries.
 
 ### Missed at first
 
