@@ -7,6 +7,7 @@
 | Commit | Ran | Caught | Missed | Not run | Time on 8 cores of a crowded machine |
 |---|---|---|---|---|---|
 | 98425559 | 211 | 211 | 0 | 0 | 21 minutes |
+| cd8e0605, which differs in code only by [a change to the oracle](../bugs/1011-oracle-overlooks-a-lost-payer.md) | 211 | 211, each by what caught it above | 0 | 0 | 23 minutes |
 
 [The data](../data/planted-bugs-0.4-final.csv) names what caught each: a seed for 75, a test of the simulator for 118, of the feed for one, of the ledger for 8, and of the store for 9.
 Each of those passes on the same commit without the patch. No test had to be added, and none of this found a bug in the product. The catches were not traced to the rule that their patch breaks.
