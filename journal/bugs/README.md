@@ -609,3 +609,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1000 | [One bad bit in a draft could have every later sweep pass over its group](1000-a-bad-bit-widens-an-idle-span.md) | fixed | `a_bad_bit_in_a_drafts_time_hides_no_payment` | 8 bytes for each draft |
 | 1010 | [Two copies with different damage could agree on the size of a reply](1010-two-damaged-copies-agree-on-a-size.md) | fixed | `from_the_third_version_on_the_state_hash_covers_a_reply_that_is_dropped_for_its_size` | One hash for a write that is proposed twice |
 | 1011 | [The simulator overlooked a payment that was lost with its payer's last disk](1011-oracle-overlooks-a-lost-payer.md) | fixed, in the simulator | None; seed 9403007299 showed it | None |
+| 1013 | [Two copies whose rules were damaged in different ways both ignored them](1013-two-damaged-copies-ignore-the-rules.md) | fixed for malformed rules; open for other values that are only tested | `two_copies_whose_rules_are_malformed_in_different_ways_do_not_agree` | None |

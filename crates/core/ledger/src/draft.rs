@@ -267,6 +267,9 @@ impl ApplyContext<'_> {
         }
         // A vote tells only that its conditions hold, as they may for two values that are each wrong.
         link ^= ledger.grounds.get();
+        if header.is_third {
+            link ^= ledger.overlay.ignored.get();
+        }
         if ledger.format == format::SIGNED_VERSION {
             findings.state_hash = Some(head::sign(position, membership, &mut ledger.encoded, link));
         } else if head.summary.is_empty() && converted.is_empty() {

@@ -26,6 +26,9 @@ pub(crate) struct Overlay<'a> {
     pub(crate) edits: Pooled<Edits>,
     /// The size of the large results that operations had before they failed.
     pub(crate) discarded_bytes: usize,
+    /// The hashes of the malformed rules that operations took for none. Those may be damage, or a number that
+    /// version 0.3 stored under that name. They are joined by OR, since only some replicas make dry runs.
+    pub(crate) ignored: Cell<u64>,
 }
 
 /// The stored copy and the drafts.
@@ -65,7 +68,7 @@ impl<'a> Overlay<'a> {
             prompt_bytes,
             scanned,
         };
-        Overlay { below, edits: Pooled::default(), discarded_bytes: 0 }
+        Overlay { below, edits: Pooled::default(), discarded_bytes: 0, ignored: Cell::new(0) }
     }
 
     pub(crate) fn group(&self) -> GroupId {

@@ -15,6 +15,7 @@ use quillmark_proto::{
     reply::Outcome,
     rules::{BALANCE, RULES, Rules},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What some operations run under, beside their account's keys.
 #[derive(Clone, Copy, Default)]
@@ -128,7 +129,12 @@ impl Attempt<'_, '_, '_> {
     }
 
     fn rules_in(&self, slot: Option<Slot>) -> Option<Rules<'_>> {
-        Rules::parse(self.overlay.edits.value(slot?)?)
+        let value = self.overlay.edits.value(slot?)?;
+        let rules = Rules::parse(value);
+        if rules.is_none() {
+            self.overlay.ignored.update(|hashes| hashes | xxh3_64(value));
+        }
+        rules
     }
 
     /// Its `current` has the rules.

@@ -4,10 +4,10 @@ use crate::{
     StandingPrepare, Step, Work,
     tests::{Group, request},
 };
-use quillmark_model::IncarnationId;
+use quillmark_model::{Data, IncarnationId, section::NUMBERS};
 use quillmark_proto::{
     AccountState, AccountSummary, GetAccount, Leg, Op, Reply, Request, SetRules, aborted::Reason,
-    op::Kind, reply::Outcome,
+    op::Kind, reply::Outcome, rules::RULES,
 };
 use std::time::Duration;
 
@@ -338,5 +338,22 @@ fn nothing_that_an_earlier_release_stored_under_the_names_of_holds_stops_a_group
             shop.run([add(1)]).unwrap();
             assert!(!quillmark_model::Data::is_unreadable(&shop.0.data, 0), "{first:?} {second:?}");
         }
+    }
+}
+
+/// Bug 1013.
+#[test]
+fn two_copies_whose_rules_are_malformed_in_different_ways_do_not_agree() {
+    for last in [request([add(-1)]), super::prepare(2, [add(-1)]).to_request("shop".into())] {
+        let [one, other] = ["5", "6"].map(|wrong| {
+            let Shop(mut group, _) = Shop::new();
+            let stored = group.data.applied(0).unwrap();
+            let mut keys = group.data.contents(0, stored.copy).into_keys();
+            let rules = keys.find(|it| it[0] == NUMBERS && it.ends_with(RULES)).unwrap();
+            group.data.write(0, &stored, &[(rules, Some(wrong.into()))]);
+            group.apply(0, vec![last.clone()]);
+            group.findings.state_hash.unwrap()
+        });
+        assert_ne!(one, other, "{last:?}");
     }
 }
