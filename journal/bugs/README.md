@@ -610,3 +610,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1010 | [Two copies with different damage could agree on the size of a reply](1010-two-damaged-copies-agree-on-a-size.md) | fixed | `from_the_third_version_on_the_state_hash_covers_a_reply_that_is_dropped_for_its_size` | One hash for a write that is proposed twice |
 | 1011 | [The simulator overlooked a payment that was lost with its payer's last disk](1011-oracle-overlooks-a-lost-payer.md) | fixed, in the simulator | None; seed 9403007299 showed it | None |
 | 1013 | [Two copies whose rules were damaged in different ways both ignored them](1013-two-damaged-copies-ignore-the-rules.md) | fixed for malformed rules; open for other values that are only tested | `two_copies_whose_rules_are_malformed_in_different_ways_do_not_agree` | None |
+| 1014 | [The metadata group elects nobody, though three of its members run and hear each other](1014-a-silent-replica-holds-up-the-election.md) | open; the cause is inferred | None, and no expected failure; seed 803008835 shows it at e3c0a442 | None |
+| 1015 | [After a restart of all nodes, three good clocks date no write, since one of them has no vote](1015-a-good-clock-that-has-no-vote.md) | open; probably a known price that the oracle does not allow for | None, and no expected failure; seed 263009250 shows it at e3c0a442 | None |
