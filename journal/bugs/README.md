@@ -612,3 +612,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1013 | [Two copies whose rules were damaged in different ways both ignored them](1013-two-damaged-copies-ignore-the-rules.md) | fixed for malformed rules; open for other values that are only tested | `two_copies_whose_rules_are_malformed_in_different_ways_do_not_agree` | None |
 | 1014 | [The metadata group elects nobody, though three of its members run and hear each other](1014-a-silent-replica-holds-up-the-election.md) | open; the cause is inferred | None, and no expected failure; seed 803008835 shows it at e3c0a442 | None |
 | 1015 | [After a restart of all nodes, three good clocks date no write, since one of them has no vote](1015-a-good-clock-that-has-no-vote.md) | open; probably a known price that the oracle does not allow for | None, and no expected failure; seed 263009250 shows it at e3c0a442 | None |
+| 1012 | [Five copies without checksums can wait for each other, in the simulator](1012-five-unadopted-copies-wait-for-each-other.md) | open; it needs five replicas and data of 0.2, which no cluster has together | None; seed 103008150 shows it | None |
