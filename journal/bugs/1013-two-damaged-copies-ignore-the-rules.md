@@ -23,7 +23,7 @@ By reading, two copies with different wrong values in **one and the same record*
 - a balance that passes its floor, in a plain write that a later operation aborts
 - the rules by which a sum sorts an account into its currency
 
-None of these has been seen. One damaged copy is still outvoted, and so are two whose damage is in different records.
+None of these has been seen, but [bug 1016](1016-two-damaged-copies-find-no-orphan.md) is probably of the same family, with two different records. One damaged copy is still outvoted.
 
 The cure is to hash every value that an operation reads. The obstacle is that only some replicas make a dry run, which reads less than the real run does, so the sound copies would disagree.
 The hash would have to be kept for each evaluation, and taken from just the one that counts. That was not built.

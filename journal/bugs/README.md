@@ -613,3 +613,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1014 | [The metadata group elects nobody, though three of its members run and hear each other](1014-a-silent-replica-holds-up-the-election.md) | open; the cause is inferred | None, and no expected failure; seed 803008835 shows it at e3c0a442 | None |
 | 1015 | [After a restart of all nodes, three good clocks date no write, since one of them has no vote](1015-a-good-clock-that-has-no-vote.md) | open; probably a known price that the oracle does not allow for | None, and no expected failure; seed 263009250 shows it at e3c0a442 | None |
 | 1012 | [Five copies without checksums can wait for each other, in the simulator](1012-five-unadopted-copies-wait-for-each-other.md) | open; it needs five replicas and data of 0.2, which no cluster has together | None; seed 103008150 shows it | None |
+| 1016 | [A decision was never forgotten, after two damaged copies had found no orphan](1016-two-damaged-copies-find-no-orphan.md) | open | None; seed 263009668 shows it | None |
+| 1017 | [The simulator panicked when it measured a node that had no disk mounted](1017-simulator-measures-a-node-without-a-disk.md) | open, in the simulator | None; seed 1003009539 shows it | None |

@@ -4,7 +4,8 @@ A model made this check. It had written none of the node, and built [the recorde
 It read the code of the cluster clock only afterwards, to aim further faults at it. The handling of processes and disks follows [an earlier check](payments-under-attack.md).
 
 **It found no loss, and no wrong balance, order or cut.** One promise about dates was too strong, and has been corrected ([bug 920](../bugs/920-dates-after-most-members-restart.md)).
-**Its last run, on the final code, [printed `BROKEN`](#the-third-run-which-printed-broken).** Three transactions ran after their deadlines ([bug 922](../bugs/922-two-wrong-clocks-become-the-majority.md)), and two nodes exited unasked ([bug 921](../bugs/921-empty-disk-exits-after-a-clock-was-ahead.md)). Neither is fixed.
+**Its third run [printed `BROKEN`](#the-third-run-which-printed-broken).** Three transactions ran after their deadlines ([bug 922](../bugs/922-two-wrong-clocks-become-the-majority.md)), and two nodes exited unasked ([bug 921](../bugs/921-empty-disk-exits-after-a-clock-was-ahead.md)). Neither is fixed.
+**[Its fourth run](#the-fourth-run-which-held), after bug 922 was fixed, printed `HELD`.**
 
 ## Running it
 
@@ -108,6 +109,13 @@ The checker [now judges](changed-tests.md#the-independent-checks-dates-and-its-w
 The rig now starts a node that exits during such a wait, and still reports the exit.
 
 No failure was put down to a stall of the machine.
+
+## The fourth run, which held
+
+It ran once, on the quick build of 98425559, beside a run of `chaos`. All 17 promises held in all eight clusters, and all 27 planted lies were caught.
+Clients sent 4,168,089 writes, of which 2,951,569 were acknowledged, and 1,123,372 payments took the fast path. No date was wrong by more than 0.65 s, and no node exited unasked.
+
+The faults are drawn at random, so this run need not have met those of the third. Bug 921 is still open, and bug 922 has tests of its own.
 
 ## The check can fail
 
