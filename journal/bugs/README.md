@@ -615,3 +615,4 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1012 | [Five copies without checksums can wait for each other, in the simulator](1012-five-unadopted-copies-wait-for-each-other.md) | open; it needs five replicas and data of 0.2, which no cluster has together | None; seed 103008150 shows it | None |
 | 1016 | [A decision was never forgotten, after two damaged copies had found no orphan](1016-two-damaged-copies-find-no-orphan.md) | open | None; seed 263009668 shows it | None |
 | 1017 | [The simulator panicked when it measured a node that had no disk mounted](1017-simulator-measures-a-node-without-a-disk.md) | open, in the simulator | None; seed 1003009539 shows it | None |
+| 1018 | [A run of `quillmark chaos` failed, probably because it repeated a move that had been called off](1018-chaos-repeats-a-move-that-was-called-off.md) | open; probably the test's fault | None; seed 2949545275 showed it | None |
