@@ -254,7 +254,7 @@ How the promises were checked, and what each check found.
 - [An eighteenth](checks/promises/eighteenth-check.md). A shorter record, mostly of transactions and ledger time. It found one bug.
 - [The nineteenth check](checks/promises/nineteenth-check.md)
 - [The final checks of 0.3.1](checks/final-checks-0.3.1.md)
-- [The final checks of 0.4](checks/final-checks-0.4.md). The promises held, but `chaos` and 13 seeds did not pass.
+- [The final checks of 0.4](checks/final-checks-0.4.md). The promises held, but `chaos` and 16 seeds did not pass.
 - [The upgrade to 0.4](checks/upgrade-0.4.md). The real 0.3.1 under load and kills, its four clients, the outage and the way back. It found one bug.
 - [The admitted faults of 0.3.0](checks/older-faults.md). What has become of each.
 - [Trying to create or lose money](checks/creating-money.md). Payments, cuts and the feed, tried from outside. It found two ways, both by a restore.

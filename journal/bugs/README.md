@@ -616,3 +616,5 @@ The table names one test and the chief cost of each, and the file has the rest. 
 | 1016 | [A decision was never forgotten, after two damaged copies had found no orphan](1016-two-damaged-copies-find-no-orphan.md) | open | None; seed 263009668 shows it | None |
 | 1017 | [The simulator panicked when it measured a node that had no disk mounted](1017-simulator-measures-a-node-without-a-disk.md) | open, in the simulator | None; seed 1003009539 shows it | None |
 | 1018 | [A run of `quillmark chaos` failed, probably because it repeated a move that had been called off](1018-chaos-repeats-a-move-that-was-called-off.md) | open; probably the test's fault | None; seed 2949545275 showed it | None |
+| 1019 | [With five replicas, two disks that went back both forgot one election, and a replica voted twice in its term](1019-two-rolled-back-disks-forget-an-election.md) | open; probably harmless | None; seed 103006070 shows it | None |
+| 1020 | [Two seeds with wrong clocks lack service, and were not traced](1020-two-seeds-that-do-not-settle.md) | open | None; seeds 953006120 and 253006166 show it | None |

@@ -6,7 +6,7 @@ These ran on the quick build of 98425559, several at once on one machine of 32 c
 | Check | Result |
 |---|---|
 | The promises | [All 17 held](independent-check-0.4.md#the-fourth-run-which-held), over 2.95 million acknowledged writes. |
-| Fresh seeds | **13 failed beside about 165,000 that passed,** for an aim of 300,000. About 76,000 ran on 98425559 or later, and the rest on five commits of the hours before. About 9,500 were of the kind with wrong clocks in many nodes, for an aim of 20,000. The next table has the failures. |
+| Fresh seeds | **16 failed beside about 165,000 that passed,** for an aim of 300,000. About 76,000 ran on 98425559 or later, and the rest on five commits of the hours before. About 9,500 were of the kind with wrong clocks in many nodes, for an aim of 20,000. The next table has the failures. |
 | `chaos`, for 30 minutes with power cuts | **It failed in its last seconds,** when a wait for moves timed out ([bug 1018](../bugs/1018-chaos-repeats-a-move-that-was-called-off.md)). In 263 faults, 57 of them power cuts, and 4.4 million requests, it found no loss or wrong answer. |
 | Planted bugs | [All 211 are caught](planted-bugs.md). |
 | The scripts that first showed the bugs of 0.3.0 | 100 of 102 hold, 21 of them through the changelog's steps or a small adapter. One shows the loss that the earlier checks below describe. One could not be staged, since the Python client rightly refused a date that several lines shared. The same five were left out. |
@@ -23,6 +23,8 @@ The install from a git URL, the README's commands and a fresh clone were not tri
 | 803008835 | [Bug 1014](../bugs/1014-a-silent-replica-holds-up-the-election.md): the metadata group elected no leader. | Open |
 | 263009250 | [Bug 1015](../bugs/1015-a-good-clock-that-has-no-vote.md): writes were refused for want of a clock. | Open |
 | 173003764, 303003814, 303003888, 303004198, 303004463 | Two restarted nodes of five refused writes, which is [the price of a fixed number of clocks](../370-a-fixed-number-of-clocks.md#the-price). The last two were not traced. | The oracle now allows it |
+| 103006070 | [A replica voted twice in a term that nobody had won](../bugs/1019-two-rolled-back-disks-forget-an-election.md), with five replicas and two disks that went back. | Open, and probably harmless |
+| 953006120, 253006166 | [A group did not serve, and a retired node did not exit](../bugs/1020-two-seeds-that-do-not-settle.md). | Open, and not traced |
 | 9403007299 | [The oracle overlooked a lost payer](../bugs/1011-oracle-overlooks-a-lost-payer.md). | Fixed, in the simulator |
 | 103008150 | [A wait that needs five replicas and data of 0.2](../bugs/1012-five-unadopted-copies-wait-for-each-other.md). | Open |
 | 1003009539 | [A panic of the simulator's own](../bugs/1017-simulator-measures-a-node-without-a-disk.md). | Open |
