@@ -9,9 +9,9 @@ All runs here are `quillmark bench storm --short --scale 1` on a virtual machine
 
 ## What a spell is
 
-- **The disk does not stop. It takes only 115 to 200 MB/s.** In 25 runs, only two had a gap of over 14 ms between completed requests, of 16 and 43 ms. So the seconds with a p99 of 50 to 130 ms are queues of our own requests.
+- **The disk does not stop. It takes only 115 to 200 MB/s.** In 23 runs, only two had a gap of over 14 ms, of 16 and 43 ms. The first twelve looked for gaps between any requests, and the rest between writes. So the seconds with a p99 of 50 to 130 ms are queues of our own requests.
 - **Frees are not the cause.** The second of 130 ms had no discard, and nor had that of 51 ms.
-- **Flushes fill the queue.** Around the worst second of each of six runs, flushes wrote 105 to 160 MB, the logs 75 to 145, and merges under 30. In the worst, one node flushed 69 MB, which is its whole pace, and the p99 was 131 ms.
+- **Flushes fill the queue.** Around the worst second of each of six runs, flushes wrote 95 to 130 MB, the logs 75 to 150, and merges under 30. The host disturbed four of those runs. In the worst, one node flushed 69 MB, which is nearly its whole pace, and the p99 was 131 ms.
 - **On a quiet host a spell began after 16 to 21 GB had been written,** when the nodes' files took 8 to 11 GB. Neither figure predicts it better than the other.
 - **The log is the largest writer.** Of 20 GB, the logs wrote 9.3, flushes 6.1, merges 2.1 and incoming copies 0.6. The file system's own writes are most of the rest.
 
