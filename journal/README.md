@@ -283,6 +283,7 @@ Measurements and hunts for a cause.
 - [Where the time goes in 0.3.1](investigations/baseline-0.3.1.md). The storm, payments and floods, as the baseline for 0.4.
 - [The first comparison of 0.4 with 0.3.1](investigations/first-comparison-with-0.3.1.md). The storm, payments, floods and the market, with what limits each.
 - [The second comparison of 0.4 with 0.3.1](investigations/second-comparison-with-0.3.1.md). The storm, payments, the peaks, the market and failures, with where the time goes.
+- [The storm of the release](investigations/storm-of-the-release.md). Nine runs of ten held, and floods of writes got worse.
 - [The last comparison of 0.4 with 0.3.1](investigations/last-comparison-with-0.3.1.md). Ten storms, other loads, where the time goes, and what limits each missed target.
 - [The wave on full groups](investigations/wave-on-full-groups.md). `storm-full` holds until the large wave, and two guesses at a cure were wrong.
 - [Why the storm's cleanup window misses](investigations/cleanup-window.md). The disk slows by itself after about 18 GB, and frees are not the cause.

@@ -1,7 +1,7 @@
 # The last comparison of 0.4 with 0.3.1
 
 The nodes are 67720940 (0.4) and 9c258c6e (0.3.1), each a plain `cargo build --release`. They ran by turns on one otherwise idle virtual machine with 32 EPYC cores and one disk, under the load of 0.4.
-Every answer was right. [The page on performance](../../docs/performance.md) has the main figures of each run, and [storm-0.4.csv](../data/storm-0.4.csv) has the thirteen storms in the order in which they ran.
+Every answer was right. [The release was measured again](storm-of-the-release.md) later, and [storm-0.4-earlier.csv](../data/storm-0.4-earlier.csv) has the thirteen storms in the order in which they ran.
 
 **The storm kept its promise in seven runs of ten, against two of three.** Of the eight runs that the host did not disturb, six kept it. So 0.4 is not shown to keep it more often than 0.3.1.
 
